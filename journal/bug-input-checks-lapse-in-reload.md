@@ -28,6 +28,16 @@ until the same update that repairs the table.
 A connector's reverse-path lookup of a request toward an unlisted interface looks like a packet from there, and so does a
 translated answer. nftables marks both, and the rule exempts that mark (`guard-6`).
 
+## Gaps in the check itself
+
+An independent model tester found three more.
+
+| case | how it showed | fix |
+| --- | --- | --- |
+| `edges-8` | A broadcast from an untrusted interface passed a forward on a wildcard address. | The check covers every destination that the host receives. |
+| `edges-9` | An uplink without `interface` could use a forward. | An interface with a default route is untrusted if the shop's LAN is on another one. |
+| `edges-2` | A connector with `interfaces` dropped its own reset between two shops. | Its TUN devices are admitted. |
+
 ## Rejected
 
 | option | why not |

@@ -18,7 +18,9 @@ use crate::clock::get_time;
 use crate::config::{ConnectorConfig, ForwardConfig, HubConfig, ShopConfig};
 use crate::edge::{EdgeSettings, EdgeSockets};
 pub use crate::handover::Start;
-use crate::intercept::{BYPASS_MARK, GuardConfig, Interception, RuleInputs, update_forward_filter};
+use crate::intercept::{
+    BYPASS_MARK, GuardConfig, Interception, RuleInputs, initialize_forward_filter,
+};
 use crate::socket::ReceiveRing;
 use crate::stored_uplinks::load_uplink_settings;
 use crate::supervisor::Supervisor;
@@ -174,7 +176,7 @@ impl EdgeConfig<'_> {
             inputs.roster = supervisor.roster.clone().or(inputs.roster);
             inputs
         });
-        inputs.as_ref().map_or(Ok(()), update_forward_filter)?;
+        inputs.as_ref().map_or(Ok(()), initialize_forward_filter)?;
         let mut workers = Vec::new();
         for worker_index in 0..worker_count {
             let event_loop = EventLoop::new(&self.bindings, role)?;

@@ -40,7 +40,7 @@ use self::access::LocalAccess;
 pub(crate) use self::breakout::FIRST_ZONE;
 pub(crate) use self::downgrade::{RULE_FORMAT, remove_unknown_rules};
 pub(crate) use self::forward_filter::{
-    attach_forward_filter, register_forward, update_forward_filter,
+    attach_forward_filter, initialize_forward_filter, register_forward,
 };
 pub(crate) use self::guard::{check_guard, check_uplink_overlaps};
 pub use self::guard::{install_guard, remove_stale_rules};
@@ -243,6 +243,7 @@ impl Interception {
         let routing = RoutingTables::open()?;
         let routes = routing.list_routes()?;
         let plan = self.inputs.load_plan(&routing, &routes);
+        let filtering = forward_filter::update_forward_filter(&self.inputs, &plan);
         // What closes comes before the tunnel's rules, and what opens comes after them.
         let is_closing = match self.inputs.role {
             Role::Shop => version.is_none(),
@@ -252,7 +253,7 @@ impl Interception {
         let is_first = self.installed_plan.is_none();
         if is_first && version.is_none() && plan.prefixes.iter().all(Vec::is_empty) {
             // Keep the guard that an earlier process left until the prefixes are known.
-            return closing.map(|()| PolicyVersion(0));
+            return closing.and(filtering).map(|()| PolicyVersion(0));
         }
         // Routes go first, because the table marks packets for them. Each is a barrier of its own, so
         // the failure of one does not skip the other.
@@ -262,7 +263,7 @@ impl Interception {
         if result.is_ok() && !is_closing {
             result = self.update_lan_rules(&routing, &plan);
         }
-        let result = result.and(update_forward_filter(&self.inputs));
+        let result = result.and(filtering);
         self.installed_plan = Some(plan);
         result.map(|()| version.unwrap_or_default())
     }

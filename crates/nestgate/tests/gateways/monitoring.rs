@@ -68,12 +68,20 @@ fn status_shows_one_gateway_or_the_fleet_and_needs_the_token() {
         .unwrap();
     for (options, expected) in [
         ("--remote 10.5.0.1:9464", "401 Unauthorized"),
-        ("--fleet operator.toml --token-file wrong", "401 Unauthorized"),
-        // The operator's own token needs TLS, so these hubs must not get it.
+        // The hubs' certificate is not that of these tokens, so they must get neither.
+        ("--fleet operator.toml --token-file wrong", "it may have another token"),
         ("--fleet operator.toml", "it may have another token"),
     ] {
         let output = run_status(options);
         assert!(output.contains(expected) && output.ends_with("exit 2\n"), "{output}");
+    }
+    let curl = "curl -sk --noproxy '*' -o /dev/null -w 'code %{http_code}' --oauth2-bearer";
+    for scheme in ["http", "https"] {
+        let wrong_token = PLAIN_TOKEN.to_uppercase();
+        let output = cluster
+            .hub
+            .run_script(&format!("{curl} {wrong_token} {scheme}://10.5.0.1:9464/status"));
+        assert!(output.contains("code 401"), "{scheme}: {output}");
     }
 }
 

@@ -8,6 +8,8 @@ use libc::{BPF_ABS, BPF_JGE, BPF_JGT, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W};
 use nix::net::if_::if_nameindex;
 use socket2::{SockFilter, Socket};
 
+use super::prefixes::RulePlan;
+use super::routing::RoutingTables;
 use super::{RuleInputs, TUN_NAME_PREFIX};
 
 /// The results of a socket filter, which are the number of bytes to keep.
@@ -38,15 +40,23 @@ pub(crate) fn register_forward(socket: &Arc<Socket>) -> io::Result<()> {
     attach_filter(socket, &forwards.ranges)
 }
 
-/// Makes the filter refuse those of the host's present interfaces that `inputs` does not admit.
-pub(crate) fn update_forward_filter(inputs: &RuleInputs) -> anyhow::Result<()> {
+/// Sets the first filter. Call it before a forward is opened.
+pub(crate) fn initialize_forward_filter(inputs: &RuleInputs) -> anyhow::Result<()> {
+    if inputs.forwards.is_empty() {
+        return Ok(());
+    }
+    update_forward_filter(inputs, &inputs.build_plan(&RoutingTables::open()?.list_routes()?))
+}
+
+/// Makes the filter refuse those of the host's present interfaces that are untrusted or unlisted.
+pub(super) fn update_forward_filter(inputs: &RuleInputs, plan: &RulePlan) -> anyhow::Result<()> {
     if inputs.forwards.is_empty() {
         return Ok(());
     }
     let listed = &inputs.config.interfaces;
     let is_refused = |name: &str| {
         let is_own = name == "lo" || name.starts_with(TUN_NAME_PREFIX);
-        inputs.uplink_interfaces.iter().flatten().any(|uplink| uplink == name)
+        plan.untrusted_names.contains(name)
             || !(is_own || listed.is_empty() || listed.iter().any(|it| it == name))
     };
     let interfaces = if_nameindex()?;

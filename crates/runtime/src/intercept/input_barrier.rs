@@ -22,7 +22,7 @@ impl LanRouting {
         if inputs.role != Role::Shop && listed.is_empty() {
             return;
         }
-        for name in inputs.uplink_interfaces.iter().flatten() {
+        for name in &plan.untrusted_names {
             let rules = LanRule::for_both_families(CLAIM_PRIORITY, DROP);
             self.rules.extend(rules.map(|rule| rule.with_interface(name)));
         }

@@ -27,6 +27,9 @@ pub(super) struct RulePlan {
     /// A shop's own prefixes, and those of all its local routes.
     pub(super) lan_prefixes: Vec<IpNet>,
     pub(super) uplink_names: BTreeSet<String>,
+    /// The uplinks from which no traffic enters the tunnel. An interface that only has a default route
+    /// is one of them unless it may be a LAN too.
+    pub(super) untrusted_names: BTreeSet<String>,
     /// The interfaces that `[intercept]` lists, and the others that lead to a shop's own prefixes. If
     /// it lists none, all of `inner_names`.
     pub(super) lan_names: BTreeSet<String>,
@@ -181,6 +184,7 @@ impl RuleInputs {
             ..RulePlan::default()
         };
         self.add_inner_routes(&mut plan, &interfaces, routes);
+        plan.untrusted_names = self.list_untrusted_names(&interfaces, routes);
         let addresses = routes.iter().filter(|route| {
             route.table == u32::from(libc::RT_TABLE_LOCAL)
                 && route.prefix.addr().is_ipv4()
@@ -190,6 +194,25 @@ impl RuleInputs {
         plan.claimed_prefixes =
             list_claimed_prefixes(&plan.contained_prefixes, &interfaces, routes);
         plan
+    }
+
+    fn list_untrusted_names(
+        &self,
+        interfaces: &Interfaces,
+        routes: &BTreeSet<Route>,
+    ) -> BTreeSet<String> {
+        let own_prefixes = &self.shop_addresses.own_prefixes;
+        let lan_routes = routes.iter().filter(|route| {
+            is_specific_route(route)
+                && own_prefixes.iter().any(|it| find_overlap(*it, route.prefix).is_some())
+        });
+        let lan_indexes = BTreeSet::from_iter(lan_routes.map(|route| route.interface_index));
+        // On a host with one interface, the LAN has the default route.
+        let has_other_lan = lan_indexes.iter().any(|index| !interfaces.is_uplink(*index));
+        let lan_names = Vec::from_iter(lan_indexes.into_iter().filter_map(find_interface_name));
+        let detected =
+            interfaces.list_uplink_names().filter(|it| has_other_lan && !lan_names.contains(it));
+        detected.chain(self.uplink_interfaces.iter().flatten().cloned()).collect()
     }
 
     /// Fills the fields of `plan` that depend on the routes through other interfaces than the uplinks.

@@ -27,6 +27,8 @@ const MAX_REPLY_FLOWS: usize = 262_144;
 const NO_ROUTE: &str = "fib daddr oif missing";
 /// The priority of the packets that [`build_host_output`] labels. Queueing disciplines treat it like 0.
 const HOST_PRIORITY: &str = "6e68:0";
+/// Matches what a socket on a wildcard address receives, and no intercepted packet.
+const FOR_HOST: &str = "fib daddr type { local, broadcast, multicast, anycast }";
 const REJECT: &str = "reject with icmpx host-unreachable";
 /// What the host needs to keep an uplink whose subnet lies within an intercepted prefix.
 const LINK_MAINTENANCE: [&str; 2] = [
@@ -84,7 +86,7 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
         build_flow_set_chain("video"),
         build_chain("classify", None, &build_classification(inputs)),
         build_chain("proxy", None, &build_proxy_rules(inputs)),
-        build_chain("intercept", None, &build_interception(inputs)),
+        build_chain("intercept", None, &build_interception(inputs, plan)),
         build_chain(
             "prerouting",
             Some("filter hook prerouting priority mangle"),
@@ -96,7 +98,7 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
         build_chain(
             "forwards",
             Some("filter hook input priority filter"),
-            &build_forward_check(inputs),
+            &build_forward_check(inputs, plan),
         ),
         build_chain(
             "clamp",
@@ -344,19 +346,22 @@ fn build_tracking_chain(inputs: &RuleInputs, plan: &RulePlan) -> String {
 }
 
 /// Drops packets from an uplink, or from an interface outside `interfaces`.
-fn build_interface_check(inputs: &RuleInputs) -> Vec<String> {
-    let uplinks = inputs.uplink_interfaces.iter().flatten();
+fn build_interface_check(inputs: &RuleInputs, plan: &RulePlan) -> Vec<String> {
+    let uplinks = plan.untrusted_names.iter();
     let mut rules = Vec::from_iter(uplinks.map(|name| format!("iifname {name:?} drop")));
     if !inputs.config.interfaces.is_empty() {
         let others = inputs.config.interfaces.iter().map(|name| format!(" iifname != {name:?}"));
+        // A connector writes its refusals between two shops to a TUN device.
+        let devices = format!(" iifname != \"{TUN_NAME_PREFIX}*\"");
+        let others = others.chain((inputs.role == Role::Connector).then_some(devices));
         rules.push(format!("iifname != \"lo\"{} drop", others.collect::<String>()));
     }
     rules
 }
 
 /// Applies that check to the forwards: Linux accepts a packet for a local address on any interface.
-fn build_forward_check(inputs: &RuleInputs) -> Vec<String> {
-    let checks = build_interface_check(inputs);
+fn build_forward_check(inputs: &RuleInputs, plan: &RulePlan) -> Vec<String> {
+    let checks = build_interface_check(inputs, plan);
     let build_rules = |ForwardConfig { transport, listen, .. }: &ForwardConfig| {
         let address = match listen.ip().to_canonical() {
             IpAddr::V4(ip) if ip.is_unspecified() => "meta nfproto ipv4".to_owned(),
@@ -365,8 +370,7 @@ fn build_forward_check(inputs: &RuleInputs) -> Vec<String> {
             IpAddr::V6(ip) => format!("ip6 daddr {ip}"),
         };
         let protocol = if *transport == Transport::Tcp { "tcp" } else { "udp" };
-        let condition =
-            format!("{address} {protocol} dport {} fib daddr type local", listen.port());
+        let condition = format!("{address} {protocol} dport {} {FOR_HOST}", listen.port());
         checks.iter().map(move |check| format!("{condition} {check}"))
     };
     let from_tunnel = format!("iifname \"{TUN_NAME_PREFIX}*\" accept");
@@ -374,9 +378,9 @@ fn build_forward_check(inputs: &RuleInputs) -> Vec<String> {
 }
 
 /// Drops packets from other interfaces, and delivers those of the gateway's TCP connections.
-fn build_interception(inputs: &RuleInputs) -> Vec<String> {
+fn build_interception(inputs: &RuleInputs, plan: &RulePlan) -> Vec<String> {
     let mut rules = vec!["fib daddr type local accept".to_owned()];
-    rules.extend(build_interface_check(inputs));
+    rules.extend(build_interface_check(inputs, plan));
     rules.extend(build_source_check(inputs));
     if has_pool(inputs) {
         let from_host = format!("meta mark {PROXY_MARK} meta priority {HOST_PRIORITY}");
