@@ -186,19 +186,24 @@ impl<State> SessionTable<State> {
 
     /// Ends a session, and resets its flows.
     pub(crate) fn remove(&mut self, index: usize, reason: ResetReason) {
+        self.update(index, |peer| peer.session.reset(reason));
+        self.discard_routed_packets(index);
+        let peer = self.peers.remove(index);
+        tracing::info!(peer = peer.name, %reason, "session ended");
+        peer.session.add_counters(&mut self.counters);
+        self.indexes.remove(&peer.id);
+        self.routed.remove_shop(peer.id);
+    }
+
+    /// Reports the routed packets that the peer of a session has not confirmed as undelivered.
+    fn discard_routed_packets(&mut self, index: usize) {
         self.update(index, |peer| {
-            peer.session.reset(reason);
             peer.session.discard_routed_packets();
             for (class, queue) in Class::ALL.into_iter().zip(&mut peer.held_packets) {
                 let packets = queue.take_expired(Timestamp::MAX);
                 packets.into_iter().for_each(|it| peer.session.expire_routed(class, it.bytes));
             }
         });
-        let peer = self.peers.remove(index);
-        tracing::info!(peer = peer.name, %reason, "session ended");
-        peer.session.add_counters(&mut self.counters);
-        self.indexes.remove(&peer.id);
-        self.routed.remove_shop(peer.id);
     }
 
     /// Changes a session, handles its events and schedules it.

@@ -56,6 +56,9 @@ use crate::moderator::WakeupModerator;
 use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_transparent};
 use crate::worker::Applications;
 
+/// The turns in which an exiting worker empties its TUN device.
+const MAX_FINAL_READ_COUNT: usize = 256;
+
 /// What the application side of one worker is told when it starts.
 pub(crate) struct EdgeSettings<'a> {
     pub(crate) intercept: Option<&'a InterceptConfig>,
@@ -416,6 +419,12 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     }
 
     fn reset_flows(&mut self, edge: &mut G) {
+        self.tun.iter_mut().for_each(|tun| tun.is_readable = true);
+        for _ in 0..MAX_FINAL_READ_COUNT {
+            self.read_tun_device(edge);
+        }
+        edge.discard_routed_packets();
+        downcast_connector(edge).into_iter().for_each(Connector::discard_pool_packets);
         for record in edge.iter_flow_records().collect::<Vec<_>>() {
             edge.reset_flow(get_time(), record.flow, ResetReason::Shutdown);
         }

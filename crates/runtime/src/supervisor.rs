@@ -274,6 +274,7 @@ impl<'a> Supervisor<'a> {
                 Monitor::start(self.config, source.clone(), versions.clone())?;
                 self.supervise_workers(&source, versions)
             });
+            self.withdraw_routes();
             handles.iter().for_each(|handle| handle.send_command(Command::Stop));
             result
         })

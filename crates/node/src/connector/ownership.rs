@@ -231,6 +231,13 @@ impl Connector {
         }
     }
 
+    /// Reports the held and the unconfirmed passed datagrams as undelivered, because the process exits.
+    pub fn discard_pool_packets(&mut self) {
+        let packets = self.ownership.iter().flat_map(Ownership::export_packets);
+        let quotes = packets.filter(|packet| !is_tcp(packet));
+        self.sessions.events.extend(quotes.map(|quote| Event::PacketUndelivered { quote }));
+    }
+
     /// Takes a result of [`Ownership::export_packets`].
     pub(super) fn import_packet(&mut self, now: Timestamp, packet: Vec<u8>) {
         self.sessions.events.push_back(if is_tcp(&packet) {

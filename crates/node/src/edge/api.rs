@@ -139,6 +139,9 @@ pub trait Edge: Gateway {
     /// Queues an IP packet from the TUN device.
     fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal>;
 
+    /// Reports each routed packet without a confirmation as undelivered, because the gateway exits.
+    fn discard_routed_packets(&mut self) {}
+
     /// Counts packets that the TUN device has dropped. Their class is unknown, so they count as bulk.
     fn record_routed_drops(&mut self, _packet_count: u64) {}
 

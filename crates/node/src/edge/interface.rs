@@ -250,6 +250,11 @@ impl<Role: EdgeRole> Edge for Role {
         self.get_sessions_mut().send_ip_packet(now, index, &routed, packet)
     }
 
+    fn discard_routed_packets(&mut self) {
+        let sessions = self.get_sessions_mut();
+        sessions.list_indexes().into_iter().for_each(|it| sessions.discard_routed_packets(it));
+    }
+
     fn record_routed_drops(&mut self, packet_count: u64) {
         self.get_sessions_mut().counters[Class::Bulk as usize].routed_packets_dropped +=
             packet_count;

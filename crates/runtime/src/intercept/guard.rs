@@ -13,7 +13,7 @@ use super::access::{ACCESS_TABLE, DELETE_ACCESS_TABLE};
 use super::lan::{LanInstaller, LanRouting, find_confirmed_mark};
 use super::lan_rule::FORWARDING_BLOCK_PRIORITY;
 use super::prefixes::RulePlan;
-use super::routing::{Route, RoutingTables, find_first_error};
+use super::routing::{PUBLISHED_TABLE, Route, RoutingTables, TUN_TABLE, find_first_error};
 use super::ruleset::{DELETE_TABLE, build_guard_table};
 use super::{
     GuardConfig, MAIN_NFTABLES_TABLE, RuleInputs, TUN_NAME_PREFIX, is_table_absent, run_transaction,
@@ -167,4 +167,19 @@ fn load_inputs(config_path: &Path) -> anyhow::Result<Option<RuleInputs>> {
 
 fn is_gateway_running() -> bool {
     if_nametoindex(format!("{TUN_NAME_PREFIX}0").as_str()).is_ok()
+}
+
+impl super::Interception {
+    /// Deletes the routes that lead applications' packets to the TUN devices, and the published ones.
+    pub(crate) fn withdraw_tun_routes(&self) -> anyhow::Result<()> {
+        let names = self.inputs.workers.iter().map(|worker| worker.tun_name.as_str());
+        let devices: Vec<_> = names.filter_map(|name| if_nametoindex(name).ok()).collect();
+        let routing = RoutingTables::open()?;
+        let present = routing.list_routes()?;
+        let mut expected = present.clone();
+        expected.retain(|route| !devices.contains(&route.interface_index));
+        [PUBLISHED_TABLE, TUN_TABLE]
+            .into_iter()
+            .try_for_each(|table| routing.set_routes(table..=table, &present, &expected))
+    }
 }

@@ -9,6 +9,7 @@ use tracing::error;
 use super::Supervisor;
 use super::versions::VersionLog;
 use crate::clock::get_time;
+use crate::intercept::Interception;
 use crate::worker::{Command, WorkerHandle};
 
 /// The pause after the interception rules could not be updated.
@@ -36,6 +37,16 @@ impl Supervisor<'_> {
             announce_version(workers, versions);
         }
         due_at
+    }
+
+    /// Makes the kernel refuse routed packets before the workers read their last ones. A TUN device
+    /// that is being closed discards packets for some milliseconds.
+    pub(super) fn withdraw_routes(&self) {
+        // After a handover, the routes belong to the other process.
+        let interception = self.interception.as_ref().filter(|_| !self.admin_socket.is_shared);
+        if let Some(Err(error)) = interception.map(Interception::withdraw_tun_routes) {
+            error!("{error:#}");
+        }
     }
 
     /// Updates the rules if `due_at` has passed or the host has changed. Returns when that is due next.
