@@ -32,6 +32,7 @@ macro_rules! define_tests {
 
 define_tests!(
     dead_links_at_start,
+    fiber_reaches_only_a_third_hub,
     hub_restart,
     metered_standby,
     mtu_black_hole,

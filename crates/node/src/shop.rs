@@ -21,6 +21,7 @@ mod role;
 mod secondary;
 mod services;
 mod tcp_fallback;
+mod unmetered_search;
 mod uplink_plan;
 mod uplinks;
 
@@ -49,6 +50,7 @@ use self::profile::ProfileHistory;
 use self::rebinding::Rebinding;
 use self::reporter::Reporter;
 use self::services::Services;
+use self::unmetered_search::UnmeteredSearch;
 use self::uplink_plan::UplinkPlan;
 use self::uplinks::describe_uplinks;
 use crate::bare_probe::parse_probe;
@@ -97,6 +99,7 @@ pub struct Shop {
     profile_history: ProfileHistory,
     hubs: HubPool,
     hub_names: HubNames,
+    unmetered_search: Option<UnmeteredSearch>,
     failover: Failover,
     rebinding: Rebinding,
     hub_health: HubHealth,
@@ -192,6 +195,7 @@ impl Shop {
             profile_history: ProfileHistory::default(),
             hubs,
             hub_names: HubNames::default(),
+            unmetered_search: None,
             failover: Failover::default(),
             rebinding: Rebinding::default(),
             hub_health: HubHealth::default(),

@@ -169,6 +169,9 @@ impl Dialer {
         }
         self.tcp_fallback.check_at = now + CHECK_INTERVAL;
         for (socket, &is_metered) in identity.metered_sockets.iter().enumerate() {
+            if self.tunnel.is_none() && !self.list_initiation_sockets(identity).contains(&socket) {
+                continue;
+            }
             let conditions = PathConditions {
                 is_up: self.is_transport_working(now, socket),
                 base_rtt: self.get_path(socket).map(Path::get_base_rtt).unwrap_or_default(),

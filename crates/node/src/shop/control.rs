@@ -50,6 +50,7 @@ impl Shop {
         compare_routes(now, &mut self.hubs.links, &connectors);
         let dial_at = self.hubs.update_links(now, active, &mut self.rng);
         self.search_needed_connectors(now);
+        self.search_unmetered_hub(now);
         self.failover.permitted_classes = self.list_permitted_classes();
         if let Some(switch) =
             self.failover.select_hub(now, &mut self.hubs, active, &connectors, &mut self.rng)
