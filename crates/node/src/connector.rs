@@ -25,7 +25,7 @@ use self::ownership::Ownership;
 use crate::bare_probe::encode_probe;
 use crate::dialer::LocalIdentity;
 use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, relay_packet};
-use crate::message::{Message, ShopProfile};
+use crate::message::{Bottleneck, Message, ShopProfile};
 use crate::overload::WorkerDelay;
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::{
@@ -193,6 +193,19 @@ impl Connector {
         }
     }
 
+    /// Tells each hub what limits the traffic toward its shops, which its own limiter does not see.
+    fn report_overloads(&mut self) {
+        // A limiter names the causes as a hub sees them, so `Hub` is its own end.
+        for (own_cause, cause) in [
+            (Bottleneck::Hub, Bottleneck::Connector),
+            (Bottleneck::Leg, Bottleneck::Leg),
+            (Bottleneck::Connector, Bottleneck::Hub),
+        ] {
+            let is_limited = |leg: &Leg| leg.limiter.get_bottleneck() == Some(own_cause);
+            self.hubs.send_message(&Message::LegOverload(cause), is_limited);
+        }
+    }
+
     /// Ends the sessions of revoked shops, and follows changes of groups and prefixes.
     fn apply_roster(&mut self, now: Timestamp) {
         let Some(roster) = self.policy.roster.clone() else { return };
@@ -238,6 +251,7 @@ impl Connector {
         self.maintain_pool(now);
         self.maintain_ownership(now);
         self.report_voice(now);
+        self.report_overloads();
         for index in self.sessions.list_indexes() {
             if std::mem::take(&mut self.sessions.peers[index].state.depends_on_standby) {
                 self.apply_leg_condition(now, index);

@@ -132,6 +132,8 @@ struct ConnectorKey {
 #[derive(Default)]
 struct LegState {
     limiter: LegLimiter,
+    /// The connector's latest `Message::LegOverload`, and when it expires.
+    downstream_overload: Option<(crate::message::Bottleneck, Timestamp)>,
     lateness: lateness::Lateness,
     /// What shops have been told.
     state: ConnectorState,

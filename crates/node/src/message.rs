@@ -11,6 +11,8 @@ use nestgate_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+/// A hub passes a [`Message::LegOverload`] on for this long, in which two repetitions may be lost.
+pub(crate) const OVERLOAD_REPORT_LIFETIME: Duration = Duration::from_millis(900);
 /// The most connectors in a query, so that it fits one packet: over two for each of 64 services.
 pub(crate) const MAX_WATCHED_CONNECTORS: usize = 160;
 /// The most reports in one message, and the most connectors in [`Query::connectors`].
@@ -92,6 +94,8 @@ pub(crate) enum Message {
     ConnectorExited { connector: GatewayId, run_id: u64 },
     /// Connector to a canary's active hub: the candidate of `version` stops traffic of that shop.
     CandidateDenial { shop: GatewayId, version: PolicyVersion },
+    /// Connector to hub: what is full while the connector limits its traffic on this leg.
+    LegOverload(Bottleneck),
 }
 
 /// A message between an operator and a shop, which the hub cannot read.

@@ -6,7 +6,8 @@ use nestgate_wire::{GatewayId, PolicyVersion, Timestamp};
 use super::{Confirmation, Hub, LEG_KEEPALIVE, ShopState};
 use crate::message::{
     Answer, Bottleneck, ConnectorReport, ConnectorState, MAX_CONNECTORS_PER_MESSAGE,
-    MAX_POOL_MEMBERS, MAX_WATCHED_CONNECTORS, Message, PoolMember, Query, ShopProfile,
+    MAX_POOL_MEMBERS, MAX_WATCHED_CONNECTORS, Message, OVERLOAD_REPORT_LIFETIME, PoolMember, Query,
+    ShopProfile,
 };
 use crate::{Event, StoreRequest, select_worker};
 
@@ -82,6 +83,9 @@ impl Hub {
             }
             Message::CandidateDenial { shop, version } => {
                 self.record_denying_version(shop, version)
+            }
+            Message::LegOverload(cause) => {
+                leg.state.downstream_overload = Some((cause, now + OVERLOAD_REPORT_LIFETIME))
             }
             Message::PoolQuery => {
                 self.send_pool_members(index);
@@ -319,7 +323,8 @@ impl Hub {
                 bottleneck: if leg.state.lateness.is_slow {
                     Some(Bottleneck::Connector)
                 } else {
-                    leg.state.limiter.get_bottleneck()
+                    let downstream = leg.state.downstream_overload.filter(|it| now < it.1);
+                    leg.state.limiter.get_bottleneck().or(downstream.map(|it| it.0))
                 },
                 rtt_micros: path.get_base_rtt().as_micros() as u32,
             })

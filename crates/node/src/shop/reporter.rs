@@ -282,6 +282,7 @@ impl Shop {
             _ if !link.dialer.is_working() || paths.any(|(_, path)| path.is_suspect()) => {
                 "the previous hub does not answer on an uplink"
             }
+            _ if link.routes.is_slower => "the previous hub's route is too slow for calls",
             _ => "this hub is preferred or less loaded",
         }
     }
