@@ -18,8 +18,9 @@ one since the boot, so a restart of the connector alone blocks nothing.
 
 ## Cost
 
-After a boot, a connector's host forwards nothing outside the tunnel until the store answers. It must not be the router
-between the store's members, unless `block_when_stopped = false`.
+After a boot, a connector's host forwards nothing outside the tunnel until the store answers. A reviewing model saw that
+members which reach each other through that host would then never form a quorum, so the addresses that the connector dials
+are exempt (`guard-9`).
 
 ## What no rule can do
 
@@ -31,4 +32,4 @@ connect. `prefixes`, which `init` and `enroll` fill, gives the host the missing 
 
 ## Tests
 
-`guard-5`.
+`guard-5`, `guard-9`.

@@ -38,6 +38,16 @@ An independent model tester found three more.
 | `edges-9` | An uplink without `interface` could use a forward. | An interface with a default route is untrusted if the shop's LAN is on another one. |
 | `edges-2` | A connector with `interfaces` dropped its own reset between two shops. | Its TUN devices are admitted. |
 
+## Regressions of the first version
+
+| case | how it showed | fix |
+| --- | --- | --- |
+| `filter-1` | A refused reload had already replaced the filter of the shared sockets. | Inherited sockets change together with the nftables table. |
+| `filter-2`, `filter-4` | A TCP forward kept the filter of its creation. | It is updated like a UDP forward. |
+| `filter-5` | A crashed upgrade left the routing rules to a release that never updates them. | A successor that finds no such rules adds them once it can no longer be rolled back, after 15 s. |
+
+After a downgrade in place, a forward still refuses the interfaces that it refused before, until a restart.
+
 ## Rejected
 
 | option | why not |

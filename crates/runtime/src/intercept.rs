@@ -144,6 +144,8 @@ pub(crate) struct RuleInputs {
     stored_roster: Weak<Roster>,
     /// Whether a connector's kernel has guarded the shops of a roster from the store since the boot.
     has_confirmed_guard: bool,
+    /// Whether a crash could still return the host to a release that does not update that barrier.
+    defers_input_barrier: bool,
     pub(crate) shop_addresses: ShopAddresses,
     /// The latest result of [`bypass::list_destinations`].
     control_addresses: Vec<std::net::IpAddr>,
@@ -210,6 +212,8 @@ impl Interception {
         self.intercepted_prefixes = InterceptedPrefixes::new(&plan);
         self.inherited_version = successor.rule_version;
         self.rollback_deadline = Some(Instant::now() + ROLLBACK_TIME);
+        self.inputs.defers_input_barrier =
+            !routing.list_lan_rules()?.iter().any(input_barrier::is_input_barrier);
         self.inherited_until = Instant::now() + INHERITANCE_TIME;
         Ok(())
     }
@@ -355,6 +359,7 @@ impl Interception {
         let previous =
             std::mem::replace(&mut self.inputs.control_addresses, bypass::list_destinations());
         let deadline = self.rollback_deadline.take_if(|it| *it <= Instant::now());
+        self.inputs.defers_input_barrier &= self.rollback_deadline.is_some();
         has_new_routes
             || is_damaged
             || deadline.is_some()
@@ -403,6 +408,7 @@ impl RuleInputs {
             policy,
             is_policy_in_force: false,
             group: addresses.group.clone(),
+            defers_input_barrier: false,
             stored_roster: roster.as_ref().map(Arc::downgrade).unwrap_or_default(),
             has_confirmed_guard: gateway.role == Role::Connector
                 && guard::has_confirmed_guard().unwrap_or(false),

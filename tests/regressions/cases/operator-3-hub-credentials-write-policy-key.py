@@ -72,10 +72,15 @@ run_setup("policy push policy.toml")
 
 request = {"success": [{"request_put": {"key": POLICY_KEY, "value": first_value}}]}
 nested = [{"success": [{"request_txn": request}]}, {"success": [{"requestTxn": request}]}]
-for transaction in [request] if IS_CONTROL else nested:
-    print(call_etcd("kv/txn", transaction, token))
+calls = [("kv/txn", it) for it in [request] + ([] if IS_CONTROL else nested)] + [
+    ("kv/put", {"key": POLICY_KEY, "value": first_value}),
+    ("kv/deleterange", {"key": POLICY_KEY}),
+    ("cluster/member/add", {"peerURLs": ["https://127.0.0.1:1"], "isLearner": True}),
+    ("auth/disable", {}),
+]
+accepted = [it for it, body in calls if "permission denied" not in str(call_etcd(it, body, token))]
 status, output = run_nestgate("policy status")
 report_verdict(
-    status == 0 and "current version: 2" in output,
-    f"after the hub's write, `policy status` says {output.splitlines()[0][:70]!r}",
+    not accepted and status == 0 and "current version: 2" in output,
+    f"accepted: {accepted}; `policy status` says {output.splitlines()[0][:70]!r}",
 )

@@ -16,7 +16,8 @@ use super::{RuleInputs, TUN_NAME_PREFIX};
 const ACCEPT: u32 = u32::MAX;
 const DROP: u32 = 0;
 
-static FORWARDS: Mutex<Forwards> = Mutex::new(Forwards { ranges: Vec::new(), sockets: Vec::new() });
+static FORWARDS: Mutex<Forwards> =
+    Mutex::new(Forwards { ranges: Vec::new(), is_in_force: false, sockets: Vec::new() });
 
 struct Forwards {
     /// The first and the last of each run of refused interface indexes, in ascending order.
@@ -24,6 +25,8 @@ struct Forwards {
     /// An accepted connection keeps the filter of its listener, and so does an earlier release after a
     /// downgrade. So the filter must not refuse an interface that appears later.
     ranges: Vec<(u32, u32)>,
+    /// Until then, an inherited socket keeps its filter: the predecessor continues if the upgrade fails.
+    is_in_force: bool,
     sockets: Vec<Weak<Socket>>,
 }
 
@@ -32,27 +35,41 @@ pub(crate) fn attach_forward_filter(socket: &Socket) -> io::Result<()> {
     attach_filter(socket, &lock_forwards().ranges)
 }
 
-/// Gives a forward's new or inherited socket the current filter, and each later one.
+/// Makes a forward's new or inherited socket follow [`update_forward_filter`].
 pub(crate) fn register_forward(socket: &Arc<Socket>) -> io::Result<()> {
     let mut forwards = lock_forwards();
     forwards.sockets.retain(|socket| socket.strong_count() > 0);
     forwards.sockets.push(Arc::downgrade(socket));
-    attach_filter(socket, &forwards.ranges)
+    if forwards.is_in_force { attach_filter(socket, &forwards.ranges) } else { Ok(()) }
 }
 
-/// Sets the first filter. Call it before a forward is opened.
+/// Sets the filter of new sockets. Call it before a forward is opened.
 pub(crate) fn initialize_forward_filter(inputs: &RuleInputs) -> anyhow::Result<()> {
     if inputs.forwards.is_empty() {
         return Ok(());
     }
-    update_forward_filter(inputs, &inputs.build_plan(&RoutingTables::open()?.list_routes()?))
+    let plan = inputs.build_plan(&RoutingTables::open()?.list_routes()?);
+    lock_forwards().ranges = read_refused_ranges(inputs, &plan)?;
+    Ok(())
 }
 
-/// Makes the filter refuse those of the host's present interfaces that are untrusted or unlisted.
+/// Gives every forward the filter for the host's present interfaces.
 pub(super) fn update_forward_filter(inputs: &RuleInputs, plan: &RulePlan) -> anyhow::Result<()> {
-    if inputs.forwards.is_empty() {
+    if inputs.forwards.is_empty() || inputs.defers_input_barrier {
         return Ok(());
     }
+    let ranges = read_refused_ranges(inputs, plan)?;
+    let mut forwards = lock_forwards();
+    if !forwards.is_in_force || forwards.ranges != ranges {
+        let mut sockets = forwards.sockets.iter().filter_map(Weak::upgrade);
+        sockets.try_for_each(|socket| attach_filter(&socket, &ranges))?;
+        (forwards.ranges, forwards.is_in_force) = (ranges, true);
+    }
+    Ok(())
+}
+
+/// The indexes of the interfaces that are untrusted or unlisted.
+fn read_refused_ranges(inputs: &RuleInputs, plan: &RulePlan) -> io::Result<Vec<(u32, u32)>> {
     let listed = &inputs.config.interfaces;
     let is_refused = |name: &str| {
         let is_own = name == "lo" || name.starts_with(TUN_NAME_PREFIX);
@@ -62,14 +79,7 @@ pub(super) fn update_forward_filter(inputs: &RuleInputs, plan: &RulePlan) -> any
     let interfaces = if_nameindex()?;
     let verdicts =
         interfaces.iter().map(|it| (it.index(), is_refused(&it.name().to_string_lossy())));
-    let ranges = list_refused_ranges(verdicts.collect());
-    let mut forwards = lock_forwards();
-    if forwards.ranges != ranges {
-        let mut sockets = forwards.sockets.iter().filter_map(Weak::upgrade);
-        sockets.try_for_each(|socket| attach_filter(&socket, &ranges))?;
-        forwards.ranges = ranges;
-    }
-    Ok(())
+    Ok(list_refused_ranges(verdicts.collect()))
 }
 
 /// `verdicts` has the index of each interface, and whether it is refused.

@@ -148,6 +148,12 @@ impl<F: FnMut(&str) -> anyhow::Result<()>> LanInstaller<'_, F> {
         if inputs.role != Role::Shop {
             if inputs.needs_forwarding_block() {
                 expected.add_forwarding_block();
+                // The store's members can reach each other through this host, and only they end the block.
+                let action = LanAction::Goto(CONTAINMENT_PRIORITY);
+                let addresses = inputs.control_addresses.iter().copied().map(IpNet::from);
+                expected
+                    .rules
+                    .extend(addresses.map(|it| LanRule::new(EXEMPTION_PRIORITY, it, action)));
             }
             if has_barrier {
                 expected.add_input_barrier(inputs, plan);

@@ -74,7 +74,13 @@ impl RuleInputs {
             prefixes.extend(self.iter_remote_prefixes());
         } else {
             // A connector delivers to the services, so the longer prefix decides.
-            let services = self.policy.iter().flat_map(|policy| policy.services());
+            let candidate = self.policy.as_ref().and_then(|policy| policy.get_candidate());
+            let services = self
+                .policy
+                .as_deref()
+                .into_iter()
+                .chain(candidate)
+                .flat_map(|policy| policy.services());
             let services: Vec<_> = services.flat_map(|service| service.prefixes.clone()).collect();
             let subtract_services = |prefix: IpNet| {
                 let longer = services.iter().filter(|it| it.prefix_len() > prefix.prefix_len());
