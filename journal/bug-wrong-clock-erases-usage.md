@@ -1,6 +1,6 @@
 # A wrong clock erased the month's usage
 
-Found by an independent model tester: `uplinks-5`.
+Found by an independent model tester: `uplinks-5`, and `filter-7` in the first fix.
 
 ## Symptom
 
@@ -14,9 +14,10 @@ briefly ahead erased the count too.
 
 ## Fix
 
-A clock that is behind changes nothing. A step forward starts a month, but the record keeps the previous one, which
-continues if the clock returns to a time after the step. A month that is wrong in any other way ends when the clock runs
-into its next month.
+A clock that is behind changes nothing. A step forward starts a month, but the record keeps the previous four, one of which
+continues if the clock returns to a time after the step. A month that is wrong in any other way ends when the clock
+reaches its next month. The first fix required a running gateway at that moment, so a shop that was off each night kept
+its count for years.
 
 Two other miscounts are fixed with it. An interface's bytes from a stop across the start of a month were dropped, and now
 count in the new month. An interface that vanished and returned with its counters, as in a rename, was counted twice.
@@ -27,4 +28,4 @@ While a clock is wrongly ahead, the budget starts from zero. The bytes of that t
 
 ## Tests
 
-The case; `wrong_clock_loses_no_count_and_holds_no_month`, `interface_counts_across_reboots_and_new_devices`.
+The cases; `wrong_clock_loses_no_count_and_holds_no_month`, `interface_counts_across_reboots_and_new_devices`.

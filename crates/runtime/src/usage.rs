@@ -17,8 +17,8 @@ use time::OffsetDateTime;
 
 /// A wall clock before this year has not been set.
 const FIRST_VALID_YEAR: i32 = 2026;
-/// Two readings of the wall clock that are at most this many seconds apart are of a running clock.
-const MAX_CLOCK_STEP_S: i64 = 3600;
+/// The most months that can continue after the clock has left them.
+const MAX_OTHER_MONTHS: usize = 4;
 /// The value of `schema` in the usage file.
 const USAGE_SCHEMA: u32 = 1;
 /// A count is saved early when it has grown by this share and by these bytes.
@@ -55,9 +55,9 @@ pub(crate) struct UsageRecord {
     /// The latest valid reading of the wall clock, in seconds since 1970.
     #[serde(default)]
     clock_s: i64,
-    /// The month that was left last. It continues if the clock returns to it.
+    /// The months that were left, the latest first. One continues if the clock returns to it.
     #[serde(default)]
-    other_month: Option<MonthRecord>,
+    other_months: Vec<MonthRecord>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,11 +69,10 @@ struct MonthRecord {
 }
 
 impl UsageRecord {
-    /// The bytes count in an earlier month too, which is the true one if the clock is ahead.
+    /// The bytes count in the earlier months too, one of which is the true one if the clock is ahead.
     fn add_bytes(&mut self, name: &str, byte_count: u64) {
-        let earlier = self.other_month.as_mut().filter(|other| Some(other.month) < self.month);
-        for counts in earlier.map(|it| &mut it.used_bytes).into_iter().chain([&mut self.used_bytes])
-        {
+        let earlier = self.other_months.iter_mut().filter(|other| Some(other.month) < self.month);
+        for counts in earlier.map(|it| &mut it.used_bytes).chain([&mut self.used_bytes]) {
             let count = counts.entry(name.to_owned()).or_default();
             *count = count.saturating_add(byte_count);
         }
@@ -85,16 +84,16 @@ impl UsageRecord {
         let Some(current) = compute_month(now.unix_timestamp()) else { return };
         let clock_s = std::mem::replace(&mut self.clock_s, now.unix_timestamp());
         let month = *self.month.get_or_insert(current);
-        let resumed = self.other_month.take_if(|other| {
-            other.month == current && (current > month || self.clock_s > other.clock_s)
+        // Without the second condition, a month in the far future would never end.
+        let has_advanced = current > month || compute_month(clock_s).is_some_and(|it| current > it);
+        let resumed = self.other_months.iter().position(|other| {
+            other.month == current && (has_advanced || self.clock_s > other.clock_s)
         });
-        // Without this, a month in the far future would never end.
-        let has_run_into_month = compute_month(clock_s) == Some(current - 1)
-            && self.clock_s - clock_s <= MAX_CLOCK_STEP_S;
-        if current != month && (current > month || resumed.is_some() || has_run_into_month) {
-            let counts = resumed.map(|other| other.used_bytes).unwrap_or_default();
-            let used_bytes = std::mem::replace(&mut self.used_bytes, counts);
-            self.other_month = Some(MonthRecord { month, used_bytes, clock_s });
+        if current != month && (has_advanced || resumed.is_some()) {
+            let counts = resumed.map(|index| self.other_months.remove(index).used_bytes);
+            let used_bytes = std::mem::replace(&mut self.used_bytes, counts.unwrap_or_default());
+            self.other_months.insert(0, MonthRecord { month, used_bytes, clock_s });
+            self.other_months.truncate(MAX_OTHER_MONTHS);
             self.month = Some(current);
         }
     }
@@ -318,13 +317,19 @@ mod tests {
     fn wrong_clock_loses_no_count_and_holds_no_month() {
         const DAY: i64 = 86_400;
         // Each step has the seconds since 1 February and the expected count, and adds 1,000 bytes.
-        let cases: [&[(i64, u64)]; 4] = [
+        let cases: [&[(i64, u64)]; 7] = [
             // The clock is months behind.
             &[(DAY, 1000), (-70 * DAY, 2000), (2 * DAY, 3000), (29 * DAY, 1000)],
             // It is briefly in the next month, which then begins with the bytes of that time.
             &[(DAY, 1000), (30 * DAY, 1000), (2 * DAY, 3000), (3 * DAY, 4000), (29 * DAY, 2000)],
             // It is briefly years ahead.
             &[(DAY, 1000), (900 * DAY, 1000), (2 * DAY, 3000), (29 * DAY, 1000)],
+            // It is ahead twice in a row.
+            &[(DAY, 1000), (900 * DAY, 1000), (1800 * DAY, 1000), (2 * DAY, 4000)],
+            // It is behind, and is corrected in two steps.
+            &[(DAY, 1000), (-70 * DAY, 2000), (-10 * DAY, 1000), (2 * DAY, 3000)],
+            // It is years ahead from the start, and the shop is off when the month ends.
+            &[(900 * DAY, 1000), (DAY, 2000), (29 * DAY, 1000)],
             // It is years ahead from the start.
             &[(900 * DAY, 1000), (DAY, 2000), (28 * DAY - 1, 3000), (28 * DAY, 1000)],
         ];
