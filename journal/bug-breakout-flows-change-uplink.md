@@ -1,6 +1,6 @@
 # Guests' connections changed their uplink, and were reset
 
-Found by an independent model tester: `uplinks-3`, `uplinks-4` and `uplinks-17`.
+Found by an independent model tester: `uplinks-3`, `uplinks-4`, `uplinks-17` and `filter-6`.
 
 ## Symptom
 
@@ -21,6 +21,8 @@ idle minutes.
   packet that is no SYN and has no flow in the table, the gateway asks the kernel. The entry also has the window scale, so
   the receive window stays limited. This works in an upgrade from a release that hands nothing over, and beyond the
   table's 16,384 flows. A longer timeout and a handover of the table would have done neither.
+- A new process gives each uplink the zone whose entries have its address, so reordered uplinks keep their flows.
+- An uplink that had failed before the hubs did stays failed for new flows, unless the other gives no reply for 3 s.
 
 ## Cost
 

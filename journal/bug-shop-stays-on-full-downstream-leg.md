@@ -21,4 +21,4 @@ Four messages per second and limited leg. A hub of an earlier release counts the
 
 ## Tests
 
-The case.
+The case, and `scenarios/overload/overload-move-downloads.toml`.

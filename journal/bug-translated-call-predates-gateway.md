@@ -25,5 +25,5 @@ One dump of the conntrack table per change of the prefixes, on the main thread.
 
 ## Tests
 
-The case, which now has a flow with a static translation, and compares the old flows' answers with those of new flows
+The case, which now has a flow with a static translation, and compares the answers with the datagrams sent
 instead of a fixed number.

@@ -227,6 +227,9 @@ impl Breakout {
         uplink.queues[direction as usize].push(now, FxBuildHasher.hash_one(key), packet);
         if direction == Direction::Down {
             uplink.byte_counts[direction as usize] += packet.len() as u64;
+            uplink.outage.record_reply();
+        } else if !flow.has_reply {
+            uplink.outage.record_request(now);
         }
         Ok((flow.uplink, direction))
     }
@@ -355,6 +358,7 @@ impl Breakout {
         }
         let links = self.policy.document().breakout_rules[rule].get_links();
         let has_reply = |index| known.is_some_and(|flow| flow.has_reply && flow.uplink == index);
+        let has_silent_uplink = self.uplinks.iter().any(|uplink| uplink.outage.is_silent(now));
         let rank_uplink = |(index, uplink): (usize, &Uplink)| {
             let observation = uplink.observation.filter(|it| it.has_budget)?;
             let preference = links.iter().position(|kind| *kind == observation.kind)?;
@@ -364,7 +368,8 @@ impl Breakout {
                 return None;
             }
             // Where no hub answers, the internet may still work, so a failed uplink is a last resort.
-            let has_failed = uplink.outage.has_failed(now, has_reply(index));
+            let has_failed = uplink.outage.has_failed(now, has_reply(index))
+                || (uplink.outage.had_failed && !has_reply(index) && !has_silent_uplink);
             let is_change = known.is_none_or(|flow| flow.uplink != index);
             // A change resets a connection, so the new uplink must be known to work.
             let is_risky = is_change && !observation.is_up && known.is_some_and(|it| it.has_reply);

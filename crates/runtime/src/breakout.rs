@@ -1,6 +1,8 @@
 //! The thread that carries a shop's internet traffic. It runs while the policy has a `[[breakout]]`
 //! rule, at a lower priority than the worker, so guests cannot delay a payment or a call.
 
+mod zones;
+
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, SocketAddr};
@@ -9,17 +11,18 @@ use std::time::Duration;
 
 use anyhow::Context;
 use etherparse::IpSlice;
-use nestgate_node::breakout::{Breakout, BreakoutStatus, Direction, Observations, Translation};
+use nestgate_node::breakout::{Breakout, BreakoutStatus, Direction, Observations};
 use nestgate_node::{Refusal, Shop};
-use nestgate_wire::{FlowTuple, MAX_PATHS, PolicyVersion, Timestamp};
+use nestgate_wire::{MAX_PATHS, PolicyVersion, Timestamp};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::Socket;
 use tracing::{debug, info, warn};
 
+use self::zones::Zones;
 use crate::clock::get_time;
 use crate::edge::raw::{IcmpError, RawSockets, open_raw_socket};
 use crate::handover::inherit_or_open;
-use crate::intercept::{BREAKOUT_DEVICE, BREAKOUT_MARK, FIRST_ZONE, RuleInputs};
+use crate::intercept::{BREAKOUT_DEVICE, BREAKOUT_MARK, RuleInputs};
 use crate::netlink::conntrack::ConntrackSocket;
 use crate::socket::{TUN_HEADER_LENGTH, create_tun_device};
 use crate::tunnel_socket::Binding;
@@ -45,6 +48,7 @@ struct State {
     device: Arc<File>,
     /// One per index of an uplink.
     uplinks: Vec<Output>,
+    zones: Zones,
     lan: Output,
     errors: RawSockets,
 }
@@ -79,7 +83,7 @@ impl BreakoutService {
             Some(state) => state,
             None => {
                 let breakout = Breakout::new(policy.clone(), group.clone(), prefixes.clone());
-                let state = start_thread(breakout, worker.clone());
+                let state = start_thread(breakout, &bindings, worker.clone());
                 running.insert(state.context("cannot start internet breakout")?)
             }
         };
@@ -88,8 +92,8 @@ impl BreakoutService {
         if state.is_device_deleted() {
             state.device = open_device()?;
         }
-        let outputs = bindings.into_iter().zip(BREAKOUT_MARK..).map(|(binding, mark)| Output {
-            binding: Binding { mark: Some(mark), ..binding },
+        let outputs = bindings.into_iter().zip(state.zones.0).map(|(binding, offset)| Output {
+            binding: Binding { mark: Some(BREAKOUT_MARK + u32::from(offset)), ..binding },
             ..Output::default()
         });
         state.uplinks = outputs.collect();
@@ -107,17 +111,23 @@ impl BreakoutService {
     }
 }
 
-fn start_thread(mut breakout: Breakout, worker: WorkerHandle) -> io::Result<Arc<Mutex<State>>> {
+fn start_thread(
+    mut breakout: Breakout,
+    bindings: &[Binding],
+    worker: WorkerHandle,
+) -> io::Result<Arc<Mutex<State>>> {
     let observations =
         worker.call_gateway(|gateway| observe_uplinks(gateway, [false; MAX_PATHS]))?;
     breakout.handle_observations(get_time(), observations);
     let conntrack = ConntrackSocket::open()?;
+    let zones = Zones::load(&conntrack, bindings);
     breakout.find_translation =
-        Box::new(move |protocol, tuple| find_translation(&conntrack, protocol, tuple));
+        Box::new(move |protocol, tuple| zones.find_translation(&conntrack, protocol, tuple));
     let state = Arc::new(Mutex::new(State {
         breakout,
         device: open_device()?,
         uplinks: Vec::new(),
+        zones,
         lan: Output::default(),
         errors: RawSockets::open_for_errors()?,
     }));
@@ -172,19 +182,6 @@ fn observe_uplinks(
         .downcast_mut::<Shop>()
         .map(|shop| shop.observe_uplinks(get_time(), pings))
         .unwrap_or_default()
-}
-
-/// A flow that has changed its uplink has an entry in the zone of each, and the latest expires last.
-fn find_translation(
-    conntrack: &ConntrackSocket,
-    protocol: u8,
-    tuple: FlowTuple,
-) -> Option<Translation> {
-    let zones = (0..MAX_PATHS).zip(FIRST_ZONE..);
-    let entries = zones
-        .filter_map(|(uplink, zone)| Some((uplink, conntrack.find_entry(protocol, tuple, zone)?)));
-    let (uplink, entry) = entries.max_by_key(|(_, entry)| (entry.has_reply, entry.timeout_s))?;
-    Some(Translation { uplink, has_reply: entry.has_reply, window_scale: entry.window_scale })
 }
 
 impl State {

@@ -22,6 +22,7 @@ from harness.single_shop import (
 from harness.sockets import open_socket, start_socket_thread
 
 PORTS = {"RTP": 16384, "SIP": 5060, "routed UDP": 4500, "RTP with static NAT": 16400}
+MIN_SHARE = 0.92
 
 
 def start_udp_echo(port):
@@ -33,11 +34,12 @@ def start_udp_echo(port):
 
 
 def start_flow(source_port, port):
-    """Sends 50 datagrams a second. The returned list fills with the answers' arrival times."""
-    client, arrival_times = open_socket("lan", bind=(LAN_ADDRESS, source_port)), []
+    """Sends 50 datagrams a second. The returned lists fill with send times and arrival times."""
+    client, send_times, arrival_times = open_socket("lan", bind=(LAN_ADDRESS, source_port)), [], []
 
     def send_datagrams():
         while True:
+            send_times.append(time.monotonic())
             with contextlib.suppress(OSError):
                 client.sendto(bytes(172), (SERVER_ADDRESS, port))
             time.sleep(0.02)
@@ -48,7 +50,14 @@ def start_flow(source_port, port):
                 arrival_times.append(time.monotonic())
 
     start_socket_thread(send_datagrams), start_socket_thread(receive_answers)
-    return arrival_times
+    return send_times, arrival_times
+
+
+def compute_answered_share(send_times, arrival_times):
+    sent_count, answered_count = (
+        sum(time_s > start_time for time_s in times) for times in (send_times, arrival_times)
+    )
+    return round(answered_count / sent_count, 2)
 
 
 build_single_shop()
@@ -69,16 +78,14 @@ new_flows = {name: start_flow(port + 2, port) for name, port in PORTS.items()}
 time.sleep(5)
 start_time = time.monotonic()
 time.sleep(10)
-old_counts, new_counts = (
-    {name: sum(time_s > start_time for time_s in times) for name, times in flows.items()}
+old_shares, new_shares = (
+    {name: compute_answered_share(*times) for name, times in flows.items()}
     for flows in (old_flows, new_flows)
 )
-print(f"control, flows that start after the gateway: {new_counts}")
-assert min(new_counts.values()) >= 100, "set-up failed: new flows are not answered"
-# A busy host slows all senders alike.
-expected_count = int(0.92 * min(new_counts.values()))
+print(f"control, flows that start after the gateway: {new_shares}")
+assert min(new_shares.values()) >= MIN_SHARE, "set-up failed: new flows are not answered"
 report_verdict(
-    min(old_counts.values()) >= expected_count,
-    f"answers in 10 s to flows that start before the gateway: expected at least {expected_count}"
-    f" each, got {old_counts}",
+    min(old_shares.values()) >= MIN_SHARE,
+    "answered share of 10 s of the flows that start before the gateway: expected at least"
+    f" {MIN_SHARE} each, got {old_shares}",
 )

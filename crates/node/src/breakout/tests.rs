@@ -296,6 +296,20 @@ fn outage_of_the_hubs_moves_no_flow() {
 }
 
 #[test]
+fn new_flows_avoid_a_failed_uplink_in_an_outage_of_the_hubs_while_another_replies() {
+    let mut breakout = create_breakout();
+    observe_period(&mut breakout, 0..1000, true, [DOWN, UP]);
+    observe_period(&mut breakout, 1000..2000, true, [DOWN, DOWN]);
+    assert_eq!(exchange_segments(&mut breakout, 2000, 1), 1);
+    // LTE stops answering.
+    for (millis, expected_uplink) in [(6000, 1), (8000, 1), (9000, 0)] {
+        let syn = build_segment(Direction::Up, millis as u16, None);
+        let result = breakout.handle_packet(get_time(millis), &syn);
+        assert_eq!(result, Ok((expected_uplink, Direction::Up)), "at {millis} ms");
+    }
+}
+
+#[test]
 fn flow_leaves_a_metered_uplink_only_for_one_that_works() {
     let mut breakout = create_breakout();
     for (period, states, expected_uplink) in [

@@ -97,20 +97,8 @@ impl ConntrackSocket {
         &self,
         is_selected: impl Fn(IpAddr) -> bool,
     ) -> io::Result<usize> {
-        // Older kernels ignore this filter.
-        let filter = build_attribute(CTA_STATUS, &IPS_SRC_NAT.to_be_bytes());
-        let (request, flags) = (build_body(libc::AF_UNSPEC as u8, &filter), libc::NLM_F_DUMP);
         let (mut buffer, mut deletions) = ([0; BUFFER_SIZE], Vec::new());
-        let mut length = exchange_message(&self.0, GET_ENTRY, flags as u16, &request, &mut buffer)?;
-        'dump: loop {
-            for (kind, message) in split_messages(&buffer[..length]) {
-                if kind < libc::NLMSG_MIN_TYPE as u16 {
-                    break 'dump;
-                }
-                deletions.extend(build_deletion(message, &is_selected));
-            }
-            length = (&self.0).read(&mut buffer)?;
-        }
+        self.dump_source_translations(|it| deletions.extend(build_deletion(it, &is_selected)))?;
         let flags = libc::NLM_F_ACK as u16;
         for request in &deletions {
             match exchange_message(&self.0, DELETE_ENTRY, flags, request, &mut buffer) {
@@ -120,22 +108,67 @@ impl ConntrackSocket {
         }
         Ok(deletions.len())
     }
+
+    /// Passes the zone of the original direction and the translated source of each flow that has both.
+    pub(crate) fn list_translated_sources(
+        &self,
+        mut handle_flow: impl FnMut(u16, IpAddr),
+    ) -> io::Result<()> {
+        self.dump_source_translations(|(family, attributes)| {
+            let zone = find_nested(attributes, &[CTA_TUPLE_ORIG, CTA_TUPLE_ZONE]);
+            if let Some(zone) = zone.and_then(|it| it.first_chunk())
+                && let Some([_, source]) = find_reply_addresses(family, attributes)
+            {
+                handle_flow(u16::from_be_bytes(*zone), source);
+            }
+        })
+    }
+
+    /// Passes the family and the attributes of each entry that translates a source.
+    fn dump_source_translations(
+        &self,
+        mut handle_entry: impl FnMut((u8, &[u8])),
+    ) -> io::Result<()> {
+        // Older kernels ignore this filter.
+        let filter = build_attribute(CTA_STATUS, &IPS_SRC_NAT.to_be_bytes());
+        let (request, flags) = (build_body(libc::AF_UNSPEC as u8, &filter), libc::NLM_F_DUMP);
+        let mut buffer = [0; BUFFER_SIZE];
+        let mut length = exchange_message(&self.0, GET_ENTRY, flags as u16, &request, &mut buffer)?;
+        loop {
+            for (kind, message) in split_messages(&buffer[..length]) {
+                if kind < libc::NLMSG_MIN_TYPE as u16 {
+                    return Ok(());
+                }
+                let attributes = message.get(ATTRIBUTES_OFFSET..).unwrap_or_default();
+                if find_number(attributes, CTA_STATUS).is_some_and(|it| it & IPS_SRC_NAT != 0) {
+                    handle_entry((message[HEADER_LENGTH], attributes));
+                }
+            }
+            length = (&self.0).read(&mut buffer)?;
+        }
+    }
 }
 
-/// The request that deletes the entry in `message`, if that translates the source of a flow whose
-/// destination satisfies `is_selected`.
-fn build_deletion(message: &[u8], is_selected: impl Fn(IpAddr) -> bool) -> Option<Vec<u8>> {
-    let (family, attributes) = (*message.get(HEADER_LENGTH)?, message.get(ATTRIBUTES_OFFSET..)?);
+/// The source and the destination of an entry's replies.
+fn find_reply_addresses(family: u8, attributes: &[u8]) -> Option<[IpAddr; 2]> {
     let is_ipv6 = family == libc::AF_INET6 as u8;
-    let path = [CTA_TUPLE_REPLY, CTA_TUPLE_IP, CTA_IP_ADDRESSES[usize::from(is_ipv6)][0]];
-    let octets = find_nested(attributes, &path)?;
-    let destination = match is_ipv6 {
-        true => IpAddr::from(*octets.first_chunk::<16>()?),
-        false => IpAddr::from(*octets.first_chunk::<4>()?),
-    };
-    if find_number(attributes, CTA_STATUS)? & IPS_SRC_NAT == 0 || !is_selected(destination) {
-        return None;
-    }
+    let [source, destination] = CTA_IP_ADDRESSES[usize::from(is_ipv6)].map(|kind| {
+        let octets = find_nested(attributes, &[CTA_TUPLE_REPLY, CTA_TUPLE_IP, kind])?;
+        match is_ipv6 {
+            true => octets.first_chunk::<16>().copied().map(IpAddr::from),
+            false => octets.first_chunk::<4>().copied().map(IpAddr::from),
+        }
+    });
+    Some([source?, destination?])
+}
+
+/// The request that deletes an entry, if its flow's destination satisfies `is_selected`.
+fn build_deletion(
+    (family, attributes): (u8, &[u8]),
+    is_selected: impl Fn(IpAddr) -> bool,
+) -> Option<Vec<u8>> {
+    find_reply_addresses(family, attributes)
+        .filter(|[destination, _]| is_selected(*destination))?;
     let mut key = build_nested(CTA_TUPLE_ORIG, find_attribute(attributes, CTA_TUPLE_ORIG)?);
     if let Some(zone) = find_attribute(attributes, CTA_ZONE) {
         key.extend(build_attribute(CTA_ZONE, zone));
