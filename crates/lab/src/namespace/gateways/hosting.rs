@@ -245,9 +245,9 @@ impl HostThread {
         for index in 0..self.slots.len() {
             self.run_shop(index, origin);
             let slot = &mut self.slots[index];
-            slot.shop.start_run(slot.time);
+            // A thread that was preempted between two visits has run the later shops past `origin`.
+            slot.time = slot.shop.start_run(origin, slot.time);
             slot.next_visit = Timestamp::ZERO + (slot.next_visit - origin);
-            slot.time = Timestamp::ZERO;
         }
         self.clock = clock;
         self.records = Some(records);

@@ -50,17 +50,21 @@ impl HostedShop {
         for (index, config) in configs {
             deployment.import_shop(*index, config)?;
         }
+        Ok(Self::start_shops(deployment, configs.iter().map(|(index, _)| *index)))
+    }
+
+    fn start_shops(deployment: Deployment, indices: impl Iterator<Item = usize>) -> Vec<Self> {
         let environment = Arc::new(Environment {
             deployment,
             cuts: HubCuts::default(),
             datacenter_delay: Duration::ZERO,
         });
-        let start_shop = |&(index, _): &(usize, ShopConfig)| {
+        let start_shop = |index| {
             let mut node = Node::new(&environment, GatewayIndex { role: Role::Shop, index });
             node.external_packets = Some(Vec::new());
             Self { environment: environment.clone(), pending_lan: node.lan.take(), node }
         };
-        Ok(configs.iter().map(start_shop).collect())
+        indices.map(start_shop).collect()
     }
 
     pub(crate) fn get_index(&self) -> usize {
@@ -79,11 +83,13 @@ impl HostedShop {
         self.node.lan.as_ref().map(|lan| &lan.application)
     }
 
-    /// Makes `origin`, up to which the shop has run, the zero of all later times, and starts the
-    /// applications. The gateway's own clock does not step.
-    pub(crate) fn start_run(&mut self, origin: Timestamp) {
+    /// Makes `origin` the zero of all later times, and starts the applications. The shop has run up
+    /// to `now`, which is at or after `origin`. Returns `now` on the new scale. The gateway's own
+    /// clock does not step, which would make the deadlines of its datagrams late by as much.
+    pub(crate) fn start_run(&mut self, origin: Timestamp, now: Timestamp) -> Timestamp {
         let node = &mut self.node;
         let shift = origin - Timestamp::ZERO;
+        let now = now - shift;
         node.clock = node.clock.move_origin(origin);
         let mut inbox = std::mem::take(&mut node.inbox);
         while let Some((time, input)) = inbox.pop_before(Timestamp::MAX) {
@@ -95,10 +101,11 @@ impl HostedShop {
             }
         }
         if let Some(process) = &mut node.process {
-            process.reset_timers(Timestamp::ZERO);
+            process.reset_timers(now);
         }
         node.lan = self.pending_lan.take();
-        node.wake(Timestamp::ZERO);
+        node.wake(now);
+        now
     }
 
     /// Queues a packet that reaches the uplink with index `socket` at `time`. Returns by how much
@@ -176,4 +183,28 @@ pub(super) fn create_external_packet(
 ) -> Packet {
     let source = SocketAddr::from((topology::get_uplink_address(shop, socket), port));
     Packet { source, destination, payload: payload.to_vec() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn clock_does_not_step_if_the_shop_has_run_past_the_origin() {
+        let text = include_str!("../../../../../scenarios/hub-faults.toml");
+        let plan = Plan::new(Scenario::parse(text, Path::new("test.toml")).unwrap()).unwrap();
+        let deployment = Deployment::new(Arc::new(plan), Stack::find("coupled").unwrap()).unwrap();
+        let mut shop = HostedShop::start_shops(deployment, [0].into_iter()).remove(0);
+        let (origin, delay) = (Timestamp::ZERO + Duration::from_secs(1), Duration::from_millis(30));
+        shop.run_until(origin + delay).for_each(drop);
+        let expected = shop.node.clock.to_local(origin + delay);
+
+        let now = shop.start_run(origin, origin + delay);
+        assert_eq!((now, shop.node.now), (Timestamp::ZERO + delay, now));
+        let error_nanos = shop.node.clock.to_local(now).as_nanos().abs_diff(expected.as_nanos());
+        assert!(error_nanos <= 1, "the clock stepped by {error_nanos} ns");
+    }
 }
