@@ -49,8 +49,8 @@ const WRITE_ALLOWANCE: Duration = Duration::from_millis(1);
 const MAX_HELD_DATAGRAMS: usize = 1024;
 /// How often held datagrams are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
-/// The socket of a closed flow refuses each datagram for this long. Afterwards the application gets
-/// only the kernel's rate-limited port-unreachable errors.
+/// The socket of a closed flow refuses each datagram until none has arrived for this long. Afterwards
+/// the application gets the kernel's port-unreachable errors, at most 1,000 a second for the host.
 const LINGER_TIME: Duration = Duration::from_secs(3);
 const MAX_LINGERING_SOCKETS: usize = 4096;
 
@@ -109,6 +109,8 @@ struct DatagramSocket {
     is_queued: bool,
     /// Its flow has ended, and it is removed once it is empty.
     is_closing: bool,
+    /// When a datagram was last read from it.
+    read_at: Timestamp,
     /// The wall clock's step count when the socket was last empty.
     step_count: u64,
 }
@@ -460,10 +462,15 @@ impl Datagrams {
         }
     }
 
-    /// Closes the oldest lingering socket if it is due at `now`, and returns whether it did.
+    /// Closes the oldest lingering socket if it is due at `now`, or queues it again if its application
+    /// still sends. Returns whether one was due.
     fn close_lingering_socket(&mut self, now: Timestamp) -> bool {
         let due = self.lingering.pop_front_if(|(close_at, _)| *close_at <= now);
         let Some((_, index)) = due else { return false };
+        if now < self.sockets[index].read_at + LINGER_TIME {
+            self.lingering.push_back((now + LINGER_TIME, index));
+            return true;
+        }
         // Its queued datagrams are still owed a refusal. Once the socket is connected to itself,
         // the kernel refuses further ones.
         let DatagramSocket { socket, is_closing, .. } = &mut self.sockets[index];
@@ -489,6 +496,7 @@ impl Datagrams {
             priority: Priority::Urgent,
             is_queued,
             is_closing,
+            read_at: Timestamp::ZERO,
             step_count,
         }))
     }

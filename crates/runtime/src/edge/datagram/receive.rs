@@ -37,6 +37,7 @@ impl Datagrams {
         }
         let now = get_time();
         for (received, payload) in batch.iter_mut() {
+            self.sockets[index].read_at = now;
             let Some(destination) = received.local else { continue };
             let arrival = Arrival {
                 tuple: FlowTuple { source: received.remote, destination },
