@@ -33,14 +33,17 @@ const MAX_TARGET_DELAY: f64 = 0.007;
 const LIMITED_LEG_WEIGHT: f64 = 2.0;
 /// A new limit leaves room to drain the queue in this time, which is about the feedback delay.
 const DRAIN_TIME: f64 = 0.05;
-/// Bulk is dropped while a leg's queue exceeds this. Limits need a round trip to the shops,
-/// in which a sudden overload would fill any buffer.
+/// Bulk, and video under a limit, are dropped while a leg's queue exceeds this. Limits need a round
+/// trip to the shops, in which a sudden overload would fill any buffer.
 const DROP_DELAY: f64 = MAX_TARGET_DELAY;
 /// The fraction of a worker's input wait that counts as delay. Voice does not wait there, so that
 /// queue may be twice as long, which keeps the worker busy while the limits swing.
 const WORKER_WEIGHT: f64 = 0.5;
 /// The bulk bytes of each interval that are never dropped, so that a stale delay stops no stream.
 const EXEMPT_BYTE_COUNT: usize = 16_384;
+/// The fraction of video's mean rate that is never dropped, likewise. A fixed number of bytes would
+/// exceed a slow leg.
+const EXEMPT_VIDEO_FRACTION: f64 = 0.5;
 /// Below this delay there is capacity to spare, and a worker does not report its own.
 const IDLE_DELAY: f64 = 0.002;
 /// A delay this far below the target also counts as idle, so that jitter does not hold a low limit.
@@ -54,6 +57,8 @@ const INTEGRAL_GAIN: f64 = 78.0;
 const MAX_INTEGRATED_DELAY: f64 = 0.02;
 /// A class with 1/n of the load must change n times as much for the same effect, up to this n.
 const MAX_GAIN_FACTOR: f64 = 6.0;
+/// Scales the gains of video. With the full ones, its limit oscillates by a factor of two.
+const VIDEO_GAIN_FACTOR: f64 = 0.5;
 /// After `GROWTH_ONSET_COUNT` consecutive idle updates, each raises the limit by this much more than
 /// the last, up to `MAX_GROWTH`.
 const GROWTH_STEP: f64 = 0.002;
@@ -73,6 +78,9 @@ const MAX_BINDING_HEADROOM: f64 = 1.5;
 const BULK_ONSET_COUNT: u32 = 2;
 const VIDEO_ONSET_COUNT: u32 = 10;
 const BASELINE_DELAY_COUNT: u32 = 50;
+/// For this many updates after a video limit, which is 10 s, video is dropped and limited without
+/// `VIDEO_ONSET_COUNT`. Its senders have a backlog, and would fill the leg's buffer in that time.
+const VIDEO_RECURRENCE_COUNT: u32 = 500;
 /// The far worker's report lasts as long as the wait that it names, up to this.
 const MAX_PEER_DELAY_LIFETIME: Duration = Duration::from_millis(500);
 /// A limit ends after this many consecutive idle updates.
@@ -164,8 +172,8 @@ pub(crate) struct LegLimiter {
     /// Whether the previous update sent the far worker a delay above `IDLE_DELAY`.
     has_reported_delay: bool,
     saturation: OnsetFilter,
-    /// The bulk bytes that were dropped in this interval.
-    dropped_byte_count: usize,
+    /// What remains of `VIDEO_RECURRENCE_COUNT`.
+    video_recurrence_count: u32,
     /// The least queue delay that a packet of this interval found on the leg.
     min_path_delay: Option<f64>,
     queue_filter: QueueFilter,
@@ -181,6 +189,8 @@ struct ClassLimit {
     /// The bytes of this interval, and a bit for each of its senders.
     byte_count: usize,
     senders: Vec<u64>,
+    /// The part of `byte_count` that was dropped.
+    dropped_byte_count: usize,
     /// The moving averages of the whole rate and of the number of senders.
     rate: f64,
     sender_count: f64,
@@ -210,16 +220,24 @@ impl LegLimiter {
         self.queue_filter.record_signal(signal);
     }
 
-    /// Refuses a bulk packet of `length` bytes while the leg's queue would delay voice.
+    /// Refuses a packet of `length` bytes while the leg's queue would delay voice: bulk always, and
+    /// video if shedding bulk is not enough.
     pub(crate) fn admit_packet(&mut self, class: Class, length: usize) -> Result<(), DropCause> {
         let delay = self.queue_filter.get_queue_delay();
         self.min_path_delay =
             Some(self.min_path_delay.map_or(delay, |min_delay| min_delay.min(delay)));
-        if class == Class::Bulk
-            && self.bulk.byte_count > EXEMPT_BYTE_COUNT
-            && delay > DROP_DELAY + self.baseline_delay
-        {
-            self.dropped_byte_count += length;
+        let can_drop_video = self.video.limit.is_some()
+            || (self.video_recurrence_count > 0 && self.video.rate > self.bulk.rate);
+        let (class, exempt_byte_count) = match class {
+            Class::Bulk => (&mut self.bulk, EXEMPT_BYTE_COUNT),
+            Class::Video if can_drop_video => {
+                let mean_byte_count = self.video.rate * UPDATE_INTERVAL.as_secs_f64();
+                (&mut self.video, (EXEMPT_VIDEO_FRACTION * mean_byte_count) as usize)
+            }
+            Class::Payment | Class::Voice | Class::Video => return Ok(()),
+        };
+        if class.byte_count > exempt_byte_count && delay > DROP_DELAY + self.baseline_delay {
+            class.dropped_byte_count += length;
             self.queue_filter.record_shedding();
             return Err(DropCause::QueueFull);
         }
@@ -269,10 +287,11 @@ impl LegLimiter {
         let peer_delay =
             if now < self.peer_delay_expires_at { self.peer_delay.as_secs_f64() } else { 0.0 };
         let leg_delay = self.min_path_delay.take().unwrap_or_default();
-        if sample.rate < MIN_LEG_CAPACITY {
+        // A video limit can itself keep the rate this low, while the leg's queue drains.
+        if sample.rate < MIN_LEG_CAPACITY && self.video_recurrence_count == 0 {
             self.baseline_delay = leg_delay;
         }
-        if self.bulk.limit.is_some_and(|limit| limit < MAX_BINDING_HEADROOM * self.bulk.rate) {
+        if self.bulk.is_binding() || self.video.is_binding() {
             self.queue_filter.record_shedding();
         }
         let leg_weight = if self.bulk.limit.is_some() { LIMITED_LEG_WEIGHT } else { 1.0 };
@@ -312,8 +331,7 @@ impl LegLimiter {
 
     fn update_limits(&mut self, interval: f64, delay: f64) {
         // Dropped bytes count like the queue that they would have built.
-        let dropped_time = interval * std::mem::take(&mut self.dropped_byte_count) as f64
-            / self.bulk.byte_count.max(1) as f64;
+        let dropped_time = interval * (self.bulk.take_dropped_fraction() + self.video.take_dropped_fraction());
         self.video.end_interval(interval);
         self.bulk.end_interval(interval);
         self.baseline_delay = self.baseline_delay.min(delay);
@@ -328,6 +346,12 @@ impl LegLimiter {
 
         let total_rate = self.video.rate + self.bulk.rate;
         let is_video_limited = self.video.limit.is_some();
+        self.video_recurrence_count = if is_video_limited {
+            VIDEO_RECURRENCE_COUNT
+        } else {
+            self.video_recurrence_count.saturating_sub(1)
+        };
+        let video_onset_count = if self.video_recurrence_count > 0 { 1 } else { VIDEO_ONSET_COUNT };
         let (class, min_rate) = if is_video_limited {
             (&mut self.video, MIN_VIDEO_RATE)
         } else {
@@ -357,6 +381,7 @@ impl LegLimiter {
             0.0
         };
         let gain = (total_rate / class.rate.max(min_rate)).clamp(1.0, MAX_GAIN_FACTOR);
+        let gain = if is_video_limited { VIDEO_GAIN_FACTOR * gain } else { gain };
         let change = growth
             - gain
                 * (PROPORTIONAL_GAIN * rise
@@ -369,7 +394,7 @@ impl LegLimiter {
         } else if is_video_limited && self.congested_count >= BASELINE_DELAY_COUNT {
             self.baseline_delay += delay;
             self.previous_delay = 0.0;
-        } else if !is_video_limited && self.congested_count >= VIDEO_ONSET_COUNT {
+        } else if !is_video_limited && self.congested_count >= video_onset_count {
             self.congested_count = 0;
             self.video.start_limit(rise / interval, MIN_VIDEO_RATE);
         }
@@ -377,6 +402,15 @@ impl LegLimiter {
 }
 
 impl ClassLimit {
+    fn is_binding(&self) -> bool {
+        self.limit.is_some_and(|limit| limit < MAX_BINDING_HEADROOM * self.rate)
+    }
+
+    /// Returns the fraction of this interval's bytes that was dropped, and resets it.
+    fn take_dropped_fraction(&mut self) -> f64 {
+        std::mem::take(&mut self.dropped_byte_count) as f64 / self.byte_count.max(1) as f64
+    }
+
     fn end_interval(&mut self, interval: f64) {
         let sender_count: u32 = self.senders.drain(..).map(u64::count_ones).sum();
         self.sender_count += (f64::from(sender_count) - self.sender_count) / 4.0;
@@ -461,6 +495,25 @@ mod tests {
     }
 
     #[test]
+    fn video_is_dropped_and_limited_at_once_only_soon_after_a_video_limit() {
+        for (idle_count, expected) in [(100, true), (700, false)] {
+            let mut model = Model::default();
+            model.run_intervals(500, [2.0, 0.0]);
+            model.run_intervals(idle_count, [0.5, 0.0]);
+            assert_eq!(model.limiter.video.limit, None);
+            for _ in 0..2 {
+                model.limiter.record_signal(&PathSignal { queue_delay: 0.05, ..PathSignal::default() });
+            }
+            let length = (CAPACITY * UPDATE_INTERVAL.as_secs_f64()) as usize;
+            model.limiter.record_packet(0, Class::Video, length);
+            assert_eq!(model.limiter.admit_packet(Class::Video, length).is_err(), expected);
+            assert_eq!(model.limiter.admit_packet(Class::Voice, length), Ok(()));
+            model.run_intervals(5, [2.0, 0.0]);
+            assert_eq!(model.limiter.video.limit.is_some(), expected);
+        }
+    }
+
+    #[test]
     fn low_limit_recovers_despite_a_delay_above_idle_delay() {
         let mut model = Model { extra_delay: 0.003, ..Model::default() };
         model.run_intervals(200, [1.0, 1.0]);
@@ -472,7 +525,7 @@ mod tests {
     fn drops_start_a_limit_without_a_standing_delay() {
         let mut model = Model::default();
         for _ in 0..BULK_ONSET_COUNT {
-            model.limiter.dropped_byte_count = 1400;
+            model.limiter.bulk.dropped_byte_count = 1400;
             model.run_intervals(1, [0.0, 1.0]);
         }
         assert!(model.limiter.get_limits().is_some());
