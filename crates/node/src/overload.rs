@@ -331,7 +331,8 @@ impl LegLimiter {
 
     fn update_limits(&mut self, interval: f64, delay: f64) {
         // Dropped bytes count like the queue that they would have built.
-        let dropped_time = interval * (self.bulk.take_dropped_fraction() + self.video.take_dropped_fraction());
+        let dropped_time =
+            interval * (self.bulk.take_dropped_fraction() + self.video.take_dropped_fraction());
         self.video.end_interval(interval);
         self.bulk.end_interval(interval);
         self.baseline_delay = self.baseline_delay.min(delay);
@@ -502,7 +503,9 @@ mod tests {
             model.run_intervals(idle_count, [0.5, 0.0]);
             assert_eq!(model.limiter.video.limit, None);
             for _ in 0..2 {
-                model.limiter.record_signal(&PathSignal { queue_delay: 0.05, ..PathSignal::default() });
+                model
+                    .limiter
+                    .record_signal(&PathSignal { queue_delay: 0.05, ..PathSignal::default() });
             }
             let length = (CAPACITY * UPDATE_INTERVAL.as_secs_f64()) as usize;
             model.limiter.record_packet(0, Class::Video, length);
