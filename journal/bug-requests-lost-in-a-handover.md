@@ -1,6 +1,6 @@
 # A process that had handed over still consumed requests
 
-Scripts: `recovery-3`, `handover-1`.
+Scripts: `recovery-3`, `handover-1`, `filter-8`.
 
 ## Found by
 
@@ -25,6 +25,8 @@ main thread takes the write lock when a successor is ready, executes what is alr
 state. After a commit it never unlocks, so connections stay in the backlog for the successor, and signals stay pending
 for the watcher, which forwards them. The repetition in `hand_over_rules` is gone.
 
+A later tester found the same on the status port (`filter-8`), whose threads now pass the gate too.
+
 A nonblocking listener was not an option: the flag is shared with a process of an earlier release, which expects
 `accept` to block.
 
@@ -35,4 +37,4 @@ meanwhile. A process of an earlier release that is being replaced keeps the race
 
 ## Tests
 
-`recovery-3` and `handover-1`.
+`recovery-3`, `handover-1` and `filter-8`.

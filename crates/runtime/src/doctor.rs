@@ -1,7 +1,7 @@
 //! Checks whether a host can run a gateway. It changes nothing in the host's network namespace.
 
 use std::fs;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::path::Path;
 use std::thread;
@@ -83,10 +83,10 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
         Role::Hub => {
             let config = HubConfig::load(config_path)?;
             for port in (0..config.workers).map(|index| config.listen.port() + index) {
-                doctor.check_port(Transport::Udp, SocketAddr::new(config.listen.ip(), port));
+                doctor.check_port(Transport::Udp, SocketAddr::new(config.listen.ip(), port), false);
             }
             if let Some(address) = config.enrollment_listen {
-                doctor.check_port(Transport::Tcp, address);
+                doctor.check_port(Transport::Tcp, address, false);
             }
             for address in config.list_tcp_addresses().into_iter().filter(|_| snapshot.is_none()) {
                 let result = bind_listener(address).map(drop);
@@ -159,17 +159,19 @@ impl Doctor {
         gateway
             .metrics_address
             .into_iter()
-            .for_each(|address| self.check_port(Transport::Tcp, address));
+            .for_each(|address| self.check_port(Transport::Tcp, address, true));
     }
 
-    fn check_port(&mut self, transport: Transport, address: SocketAddr) {
+    fn check_port(&mut self, transport: Transport, address: SocketAddr, can_wait: bool) {
         let result = match transport {
             _ if self.is_running => return,
             Transport::Tcp => TcpListener::bind(address).map(drop),
             Transport::Udp => UdpSocket::bind(address).map(drop),
         };
+        // Only a hub's tunnel sockets need their address at the start.
+        let is_absent = result.as_ref().is_err_and(|it| it.kind() == ErrorKind::AddrNotAvailable);
         self.add_finding(
-            Severity::Error,
+            if is_absent && can_wait { Severity::Warning } else { Severity::Error },
             &format!("{transport} {address}"),
             result.context("cannot listen"),
         );
@@ -236,7 +238,9 @@ impl Doctor {
     }
 
     fn check_edge(&mut self, intercept: Option<&InterceptConfig>, forwards: &[ForwardConfig]) {
-        forwards.iter().for_each(|forward| self.check_port(forward.transport, forward.listen));
+        forwards
+            .iter()
+            .for_each(|forward| self.check_port(forward.transport, forward.listen, true));
         let any_address = get_unspecified([0, 0, 0, 0].into());
         let raw_socket = create_socket(any_address, Type::RAW, Some(Protocol::ICMPV4), None);
         let result =

@@ -18,7 +18,7 @@ mod log_queue;
 mod moderator;
 mod netlink;
 mod pause;
-mod request_gate;
+pub mod request_gate;
 mod residence;
 mod reverse_path;
 pub mod rollback;

@@ -1,6 +1,6 @@
 //! Keeps a process that hands its gateway over from consuming requests that it cannot execute.
 //!
-//! While the gate is closed, connections stay in the admin socket's backlog, which the successor
+//! While the gate is closed, connections stay in the listeners' backlogs, which the successor
 //! inherits, and signals stay pending, which the [watcher](crate::rollback) passes on.
 
 use std::io;
@@ -9,8 +9,9 @@ use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
 
 use rustix::event::{PollFd, PollFlags, poll};
 
+/// The default value is open.
 #[derive(Clone, Default)]
-pub(crate) struct RequestGate(Arc<RwLock<()>>);
+pub struct RequestGate(Arc<RwLock<()>>);
 
 impl RequestGate {
     /// Calls `consume_request` once `source` is readable and the gate is open.

@@ -221,7 +221,12 @@ impl<'a> Supervisor<'a> {
             log: self.log.clone(),
         };
         if let Some(address) = self.config.metrics_address {
-            start_http_server(address, self.config.metrics_token_file.as_deref(), &source)?;
+            start_http_server(
+                address,
+                self.config.metrics_token_file.as_deref(),
+                &source,
+                self.request_gate.clone(),
+            )?;
         }
         let diagnostics = (self.config.role == nestgate_wire::Role::Shop)
             .then(|| start_diagnostic_server(self.settings.key.clone(), source.clone()));

@@ -57,10 +57,17 @@ pub(super) fn serve_pages(arguments: &WebArguments) -> anyhow::Result<ExitCode> 
     };
     let view = Arc::new(RwLock::new(create_view(&sampler, None)));
     let served_view = view.clone();
-    start_server(Arc::new(listener), Some(token), None, THREAD_COUNT, move |request| {
-        let view = served_view.read().unwrap_or_else(PoisonError::into_inner).clone();
-        Ok(handle_request(request, &view))
-    })?;
+    start_server(
+        Arc::new(listener),
+        Some(token),
+        None,
+        THREAD_COUNT,
+        Default::default(),
+        move |request| {
+            let view = served_view.read().unwrap_or_else(PoisonError::into_inner).clone();
+            Ok(handle_request(request, &view))
+        },
+    )?;
     print_line(format_args!(
         "serving http://{address}/; log in with any name, and the token of metrics_token_file as the password"
     ))?;

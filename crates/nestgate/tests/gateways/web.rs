@@ -178,7 +178,8 @@ fn pages_are_timed_with_10000_shops() {
         let answer = move |_: &_| Ok(Response::new("application/json", body.clone()));
         let certificate = StatusCertificate::from_token(Some(&network.read_token())).unwrap();
         let tls_config = certificate.map(|it| it.into_server_config().unwrap());
-        start_server(Arc::new(listener.unwrap()), None, tls_config, 1, answer).unwrap();
+        start_server(Arc::new(listener.unwrap()), None, tls_config, 1, Default::default(), answer)
+            .unwrap();
     }
     wait_for_rows(
         browser,

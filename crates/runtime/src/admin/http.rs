@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,10 +13,12 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use nestgate_control::deadline_stream::DeadlineStream;
 use nestgate_control::status_tls::is_clear_text_permitted;
 use rustls::{ContentType, ServerConfig, ServerConnection};
+use socket2::SockRef;
 use subtle::ConstantTimeEq;
 
 use super::{TIMEOUT, serve_connections};
 use crate::config::read_key_file;
+use crate::request_gate::RequestGate;
 
 /// The longest request head in bytes.
 const MAX_REQUEST_LENGTH: usize = 8192;
@@ -98,16 +100,18 @@ pub fn start_server(
     token: Option<String>,
     tls_config: Option<Arc<ServerConfig>>,
     thread_count: usize,
+    gate: RequestGate,
     handle_request: impl Fn(&Request) -> io::Result<Response> + Send + Sync + 'static,
 ) -> io::Result<()> {
     let is_wildcard = listener.local_addr()?.ip().is_unspecified();
-    let shared = Arc::new((listener, token, tls_config, handle_request));
+    // `accept` must not block within the gate: a process of an earlier release can take the connection.
+    SockRef::from(&*listener).set_read_timeout(Some(REQUEST_TIMEOUT))?;
+    let shared = Arc::new((listener, token, tls_config, handle_request, gate, Mutex::new(())));
     for _ in 0..thread_count {
         let shared = shared.clone();
         thread::Builder::new().name("http".to_owned()).spawn(move || {
-            let (listener, token, tls_config, handle_request) = &*shared;
-            serve_connections(|| {
-                let (stream, _) = listener.accept()?;
+            let (listener, token, tls_config, handle_request, gate, accept_lock) = &*shared;
+            let serve_stream = |stream: TcpStream| {
                 // A wildcard address includes the public ones, where nobody should reach the status.
                 let ends = [stream.local_addr()?, stream.peer_addr()?];
                 if is_wildcard && !ends.iter().all(|end| nestgate_policy::is_local_ip(end.ip())) {
@@ -139,6 +143,14 @@ pub fn start_server(
                     }
                     None => write_response(stream, &response),
                 }
+            };
+            serve_connections(|| {
+                let accept_guard = accept_lock.lock();
+                gate.admit_request(listener, || {
+                    let (stream, _) = listener.accept()?;
+                    drop(accept_guard);
+                    serve_stream(stream)
+                })
             });
         })?;
     }

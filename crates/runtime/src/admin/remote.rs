@@ -174,6 +174,7 @@ pub(crate) fn start_http_server(
     address: SocketAddr,
     token_file: Option<&Path>,
     source: &SnapshotSource,
+    gate: crate::request_gate::RequestGate,
 ) -> anyhow::Result<()> {
     let token = token_file.map(read_token).transpose()?;
     let certificate = StatusCertificate::from_token(token.as_deref())?;
@@ -181,7 +182,7 @@ pub(crate) fn start_http_server(
     let listener = inherit_or_open(format!("HTTP {address}"), || bind_listener(address))
         .with_context(|| format!("cannot listen on metrics_address {address}"))?;
     let source = source.clone();
-    Ok(start_server(listener, token, tls_config, THREAD_COUNT, move |request| {
+    Ok(start_server(listener, token, tls_config, THREAD_COUNT, gate, move |request| {
         handle_request(request, &source)
     })?)
 }
