@@ -1,5 +1,6 @@
 //! The shop: one end of both layers.
 
+mod call_notice;
 mod control;
 mod diagnostics;
 mod failover;
@@ -38,6 +39,7 @@ use nestgate_wire::{
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use self::call_notice::CallNotices;
 use self::failover::{Failover, Switch};
 use self::hub_health::HubHealth;
 use self::hub_link::HubLink;
@@ -109,6 +111,7 @@ pub struct Shop {
     services: Services,
     reporter: Reporter,
     shares: PathShares,
+    call_notices: CallNotices,
     sessions: SessionTable<ConnectorView>,
     control_at: Timestamp,
     /// What the sessions did when the control loop last ran, and when they were last idle.
@@ -204,6 +207,7 @@ impl Shop {
             services: Services::default(),
             reporter: Reporter::default(),
             shares: PathShares::default(),
+            call_notices: CallNotices::default(),
             sessions: SessionTable::new(Side::Shop, &gateway.name, &gateway.key, &mut rng),
             identity: LocalIdentity {
                 key: gateway.key,
@@ -317,6 +321,7 @@ impl Shop {
             let link =
                 packet.hub.or(view.get_hub(active)).and_then(|hub| self.hubs.find_link_mut(hub));
             let path = link.and_then(|link| link.dialer.get_path_mut(packet.path));
+            self.call_notices.record_packet(connector, packet.path, packet.realtime);
             relay_packet(now, path, connector, packet, &mut self.drops);
         });
     }
@@ -338,10 +343,13 @@ impl Shop {
         let hub = link.dialer.hub;
         let (mut messages, mut signal) = (Vec::new(), None);
         link.dialer.handle_packet(now, &self.identity, received, |path, item| {
-            if let Received::Relay(_, payload) = item
-                && let Some(number) = parse_probe(payload)
-            {
-                return self.hub_health.handle_bare_echo(hub, number);
+            if let Received::Relay(header, payload) = item {
+                match parse_probe(payload) {
+                    // The echo of a call notice.
+                    Some(_) if header.realtime => return,
+                    Some(number) => return self.hub_health.handle_bare_echo(hub, number),
+                    None => self.call_notices.record_packet(header.peer, path, header.realtime),
+                }
             }
             let result = match item {
                 Received::Relay(header, payload) => self

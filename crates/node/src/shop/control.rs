@@ -58,6 +58,7 @@ impl Shop {
             self.switch_hub(now, &switch);
         }
         self.update_secondary_hubs(now, &connectors);
+        self.send_call_notices(now);
         self.update_source_ports(now);
         self.update_blocked_uplinks();
         self.update_standbys(now);
