@@ -22,6 +22,9 @@ send that could time out. It now gives up a handshake after 5 s.
 At first every early failure counted, and a tester's flapping link (`lockout-2`) ended on 196 bytes. A failure now counts
 only if the connection's largest write is unacknowledged, or the hub has given up before a full segment arrived.
 
+A hub's crashes still counted (`admin-5`). Giving up now takes a connection of at least 3 s that is in its TLS handshake, or
+whose reset answers a write.
+
 ## Cost
 
 By arithmetic, headers take 0.7 points more of a full segment. An outage that begins with a new connection's first large segment
@@ -29,4 +32,4 @@ leaves the path on smaller segments until its next connection.
 
 ## Tests
 
-`segment_size::tests`, and the script, which takes other sizes in `PATH_MTU`.
+`segment_size::tests`, `admin-5`, and `uplinks-2`, which takes other sizes in `PATH_MTU`.

@@ -87,7 +87,7 @@ Dialling at once was not tried: every short outage of an uplink would then cost 
 That left seed 18924, at 3.43 s. A probe raised one session's rate to twice the link's, and the buffer overflowed for 2.5 s, which lost another session's handshake and its copies.
 It passes since the controller's changes up to `c7ab398`.
 
-## What remains
+## Four more seeds
 
 On `54828a8`, seeds 0 to 19,999 of `overlap` and 0 to 2,999 of `mixed` pass. The first range guided the changes above, so seeds 20,000 to 39,999 ran once afterwards, and 4 fail.
 None breaks an invariant or resets a flow needlessly. Each has a lossy hub, and only LTE of 300 ms or more beside a satellite.
@@ -99,4 +99,17 @@ None breaks an invariant or resets a flow needlessly. Each has a lossy hub, and 
 | 28713 | 4.55, 4.53 | A restarted shop leaves a lossy hub for a standby that lacks its faster uplink, and moves again. |
 | 34077 | 3.28, 3 | Two hubs lose 60%, and it takes three tests to blame the active one. |
 
-The probe rate falls with the RTT, so a test on the fastest uplink, even a metered one, is the next thing to try.
+The case `overlap-1` has them. They pass since [handshakes cross two hubs](bug-hub-crash-in-upgrade-on-satellite.md) and
+[long paths keep a third hub](bug-idle-shop-on-long-path-loses-both-hubs.md), with these further changes. A test on the fastest uplink, even a metered one, was not needed.
+
+| cause | change | case |
+| --- | --- | --- |
+| Pairs of probes were 28 ms apart on a satellite, and each loss took 5/4 of the RTT to show. | At most 11 ms, and a later echo shows a loss. | all four |
+| The shop left a lossy hub for one that lacked an uplink. | Among equals it prefers one with all uplinks. | 28713 |
+| The new hub was lossy too, and was tested 1.8 s later, against the hub that had just failed. | On a long path it is tested at once, against another. | 34077 |
+| The reference hub exited during the test. | The test starts again with another. | 9795 |
+| Bursts had raised the estimate to 2.5 times the link's rate. After a failover, the repair of one lost packet waited in a queue of 0.8 s. | A long path then sends at 1.25 times its delivered rate, and at least half of the estimate. | `hub-faults`, 3.1 s |
+
+## What remains
+
+The fuzzer allowed 7.5 RTTs where that exceeded 3 s. Its limit is now 3 s for every seed.

@@ -28,7 +28,7 @@ pub use flow_descriptor::{FlowId, FlowOpening, FlowProfile, FlowSummary};
 pub use message::HubProbe;
 pub use packet::InnerPacket;
 pub use quic::segment::SegmentJoiner;
-pub use quic::subflow::is_handshake_start;
+pub use quic::subflow::{LONG_RTT, is_handshake_start};
 pub use quic::tls::Credentials;
 pub use routed::{ROUTED_MTU, RoutedQueue};
 pub use session::{Session, SessionState};

@@ -362,10 +362,16 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             let deferrable = content == Content::Control && subflow.has_deferrable_control();
             let hub = self.hub.or(self.copies.handshake_hub.filter(|_| !subflow.is_confirmed()));
             let template = InnerPacket { deferrable, hub, ..content.make_packet(path, class) };
+            let is_copied = subflow.is_copied() && self.hub.is_none();
+            let copy_hub =
+                is_copied.then(|| self.copies.handshake_relays.find_copy_hub(self.now, hub));
             let mut emit = |payload: &[u8]| {
                 // The path need not have had a turn.
                 sender.pacer.refill(self.now);
                 bytes += emit_payload(&mut sender.pacer, &mut self.emit, template, payload);
+                if let Some(hub @ Some(_)) = copy_hub {
+                    (self.emit)(InnerPacket { hub, payload, ..template });
+                }
             };
             let mut unsent = None;
             let is_paced = content == Content::Chunks && subflow.is_usable();

@@ -192,6 +192,7 @@ impl TunnelSockets {
     /// Sends everything that `gateway` has scheduled. A packet that the kernel refuses is lost.
     pub(crate) fn transmit(&mut self, gateway: &mut impl Gateway, registry: &Registry) {
         while let Some(index) = gateway.poll_rebind() {
+            self.tls.close_silent_connections(index);
             for endpoint in &mut self.endpoints[index * 2..][..2] {
                 if endpoint.get_send_socket().is_some() {
                     endpoint.queues.iter_mut().for_each(ReceiveQueue::retire_socket);

@@ -43,9 +43,6 @@ const MAX_OFFSET_S: f64 = 3.0;
 /// The range of a short fault's duration. Any other fault outlasts `CHECK_WINDOW_S`.
 const SHORT_FAULT_S: (f64, f64) = (0.05, 3.0);
 const CHECK_WINDOW_S: f64 = 10.0;
-/// A new process needs about five round trips to connect, and detecting a dead hub takes two more.
-/// Above an RTT of 400 ms, this exceeds the promised time and replaces it.
-const RECOVERY_RTTS: f64 = 7.5;
 /// A call must resume if no uplink has a longer RTT.
 const MAX_CALL_RTT_MS: f64 = 130.0;
 
@@ -248,21 +245,18 @@ impl Generator {
 
     /// Adds the sections that depend on the faults.
     fn add_run(&mut self) {
-        let intact_rtts = (0..self.rtts_ms.len())
-            .filter(|link| !self.cut_links.contains(link) && !self.blackholed_links.contains(link))
-            .map(|link| self.rtts_ms[link]);
-        let intact_rtt_ms = intact_rtts.reduce(f64::min);
-        let cut_hub_count = if intact_rtt_ms.is_some() { 0 } else { self.cut_links.len() };
+        let has_intact_link = (0..self.rtts_ms.len())
+            .any(|link| !self.cut_links.contains(&link) && !self.blackholed_links.contains(&link));
+        let cut_hub_count = if has_intact_link { 0 } else { self.cut_links.len() };
         let hub_count =
             (self.lost_hub_count + cut_hub_count + 1 + self.choose(&[0, 0, 1, 4])).max(2);
         add_line!(self, "[hubs]\ncount = {hub_count}\nsites = 2\napp_rtt_ms = 1");
         let [start_s, end_s] = [self.recovery_start_s, self.recovery_start_s + CHECK_WINDOW_S];
         add_line!(self, "[run]\nwarmup_s = {WARMUP_S}\nduration_s = {end_s:.3}\ndrain_s = 120");
         let max_rtt_ms = self.rtts_ms.iter().copied().fold(0.0, f64::max);
-        let limit_ms = FAILOVER_LIMIT_MS.max(RECOVERY_RTTS * intact_rtt_ms.unwrap_or(max_rtt_ms));
         let voice = if max_rtt_ms <= MAX_CALL_RTT_MS { ", 'voice'" } else { "" };
         add_line!(self, "[[check]]\nmetric = 'stall_max_ms'\nclasses = ['payment', 'bulk'{voice}]");
-        add_line!(self, "window_s = [{start_s:.3}, {end_s:.3}]\nmax = {limit_ms:.0}");
+        add_line!(self, "window_s = [{start_s:.3}, {end_s:.3}]\nmax = {FAILOVER_LIMIT_MS:.0}");
         if !self.can_reset_flows {
             add_line!(self, "[[check]]\nmetric = 'flow_resets'\nmax = 0");
         }

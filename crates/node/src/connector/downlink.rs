@@ -111,6 +111,7 @@ impl LegReceiver<'_> {
             if peer.session.is_handshake_superseded(header.path, header.class, packet) {
                 return Err(DropCause::Replayed);
             }
+            peer.session.record_handshake_relay(now, self.hub);
             // The shop may have changed its hub, which it can prove only after a handshake.
             peer.state.handshake_leg = Some(leg);
             if peer.state.attach_counter.is_none() && peer.state.leg.replace(leg) != Some(leg) {

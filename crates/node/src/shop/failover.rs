@@ -8,6 +8,7 @@ mod tests;
 
 use std::time::Duration;
 
+use nestgate_proxy::LONG_RTT;
 use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
 use rand::RngExt;
@@ -205,7 +206,12 @@ impl Failover {
             self.uplinks[uplink] = None;
             return None;
         };
-        let comparison = self.uplinks[uplink].get_or_insert_with(|| Comparison::new(now, rtt));
+        // After an upgrade all hubs are dialled together, so their first answers are a comparison.
+        let has_answered = (0..MAX_PATHS)
+            .any(|path| active_dialer.get_path(path).and_then(Path::get_progress_time).is_some());
+        let started_at = if has_answered || rtt < LONG_RTT { now } else { now - rtt };
+        let comparison = self.uplinks[uplink]
+            .get_or_insert_with(|| Comparison { started_at, ..Comparison::new(now, rtt) });
         // A comparison that ended before a new hub's first answer would need one more round trip.
         if links.iter().any(|link| link.answer.is_none() && link.dialer.is_awaiting_feedback(now)) {
             comparison.ends_at = comparison.ends_at.max(now + COMPARISON_TIMEOUT);
@@ -293,16 +299,27 @@ impl Failover {
             }
         };
         let is_up = |link: &HubLink, uplink| link.dialer.get_path(uplink).is_some_and(Path::is_up);
+        let has_all_uplinks = |link: &HubLink| {
+            (0..MAX_PATHS).all(|uplink| is_up(link, uplink) || !is_up(active_link, uplink))
+        };
+        let must_leave = active_link.get_state() == HubState::Draining
+            || active_link.impairment_record.is_some();
         let is_eligible = |link: &HubLink| {
             link.get_state() <= worst_state
                 && link.count_reached(connectors) >= active_link.count_reached(connectors)
-                && (active_link.get_state() == HubState::Draining
-                    || active_link.impairment_record.is_some()
-                    || (0..MAX_PATHS)
-                        .all(|uplink| is_up(link, uplink) || !is_up(active_link, uplink)))
         };
-        let Some(best) = find_best(&links[..candidate_count], active, connectors, is_eligible)
-        else {
+        let candidates = &links[..candidate_count];
+        let best = find_best(candidates, active, connectors, |link| {
+            is_eligible(link) && (must_leave || has_all_uplinks(link))
+        });
+        // From a hub that lacks an uplink, the shop would move again.
+        let Some(best) = best.map(|best| {
+            let rank = links[best].compute_rank(connectors);
+            let is_better = |link: &HubLink| {
+                is_eligible(link) && link.compute_rank(connectors) == rank && has_all_uplinks(link)
+            };
+            find_best(candidates, active, connectors, is_better).unwrap_or(best)
+        }) else {
             self.planned = None;
             return None;
         };

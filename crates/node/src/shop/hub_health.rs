@@ -7,7 +7,7 @@ use std::time::Duration;
 use nestgate_proxy::{HubProbe, Session};
 use nestgate_tunnel::Path;
 use nestgate_wire::frame::RelayHeader;
-use nestgate_wire::{Class, GatewayId, MAX_PATHS, Timestamp};
+use nestgate_wire::{Attachment, Class, GatewayId, MAX_PATHS, Timestamp};
 use rand::RngExt;
 
 use super::Shop;
@@ -26,6 +26,8 @@ const LOSS_RISE: f32 = 0.05;
 const MIN_OVERLOADED_LOSS: f32 = 0.4;
 /// The same as `TEST_BACKOFF`, for the tests that an overdue confirmation starts.
 const STALL_BACKOFF: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(32);
+/// The same for the tests that a long path starts without any loss.
+const EARLY_BACKOFF: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(256);
 /// A longer queue, in seconds, explains the loss, and probes would add to it.
 const MAX_QUEUE_DELAY: f32 = 0.040;
 /// An impaired hub is tested again after a random time in this range.
@@ -38,6 +40,7 @@ pub(super) struct HubHealth {
     running: Option<RunningTest>,
     loss_backoff: Backoff,
     stall_backoff: Backoff,
+    early_backoff: Backoff,
     /// The greatest loss of a session during the latest test of the active hub.
     tested_loss: f32,
     /// Whether the latest test of the active hub has found loss that is not the hub's.
@@ -47,6 +50,11 @@ pub(super) struct HubHealth {
     lossy_reference: Option<GatewayId>,
     /// Whether the active hub has become suspect during a handshake, which measures no loss.
     has_disturbed_handshake: bool,
+    /// The active hub at the latest [`Shop::update_standbys`].
+    active_hub: Option<GatewayId>,
+    /// Whether [`Self::plan_early_test`] has not run since the latest change of hub, and its result.
+    is_hub_new: bool,
+    needs_early_test: bool,
 }
 
 /// An exponential backoff between tests.
@@ -82,6 +90,18 @@ impl HubHealth {
         }
     }
 
+    /// On a long path, a test that began with the first loss would end too late. So one starts with
+    /// each new active hub, and beside the handshakes of a session. It replaces a running test, which
+    /// may have lost its probes at the connector.
+    fn plan_early_test(&mut self, now: Timestamp, is_connected: bool) {
+        let is_needed = std::mem::take(&mut self.is_hub_new) || !is_connected;
+        if is_needed && now >= self.early_backoff.ends_at {
+            self.early_backoff.start_interval(now, EARLY_BACKOFF);
+            self.needs_early_test = true;
+            self.running = None;
+        }
+    }
+
     fn can_confirm_report(&self, now: Timestamp) -> bool {
         now < self.peer_report_expires_at && !self.has_lossy_uplink
     }
@@ -91,6 +111,8 @@ impl HubHealth {
         *self = Self {
             tested_loss: self.tested_loss,
             has_lossy_uplink: self.has_lossy_uplink,
+            active_hub: self.active_hub,
+            is_hub_new: true,
             ..Self::default()
         };
         self.postpone_test(now);
@@ -104,7 +126,7 @@ impl HubHealth {
     /// Whether `session` gives a reason to test the active hub. `has_new_reference` tells whether the
     /// standby differs from a lossy reference.
     fn is_test_due(&self, now: Timestamp, session: &Session, has_new_reference: bool) -> bool {
-        let mut min_loss = if self.has_disturbed_handshake {
+        let mut min_loss = if self.has_disturbed_handshake || self.needs_early_test {
             0.0
         } else if now < self.loss_backoff.ends_at && !has_new_reference {
             2.0 * self.tested_loss + LOSS_RISE
@@ -130,6 +152,7 @@ struct RunningTest {
 impl Shop {
     /// Tells each session its standby, and whether the active hub is suspect.
     pub(super) fn update_standbys(&mut self, now: Timestamp) {
+        self.demote_failed_hub();
         let Some(active) = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub)) else {
             return;
         };
@@ -139,7 +162,8 @@ impl Shop {
                 test.get_tested_hub() == active.dialer.hub && test.is_loss_one_sided()
             });
         for index in self.sessions.list_indexes() {
-            let peer = &self.sessions.peers[index];
+            let peer = &mut self.sessions.peers[index];
+            peer.session.set_hub_saturated(active.is_saturated() && peer.state.secondary.is_none());
             if peer.state.secondary.is_some() {
                 continue;
             }
@@ -151,6 +175,9 @@ impl Shop {
             self.hub_health.has_disturbed_handshake |= standby.is_some()
                 && !peer.session.is_connected()
                 && (is_silent || has_lost_connector);
+            if peer.session.has_long_rtt() {
+                self.hub_health.plan_early_test(now, peer.session.is_connected());
+            }
             let is_suspect = standby.is_some()
                 && peer.session.is_connected()
                 && (is_silent || is_lossy || !active.can_reach(peer.id));
@@ -158,10 +185,21 @@ impl Shop {
                 tracing::debug!(connector = peer.name, ?standby, is_suspect, "standby changed");
                 self.sessions.update(index, |peer| {
                     peer.state.is_hub_suspect = is_suspect;
-                    peer.session.set_standby(standby);
+                    peer.session.set_standby(now, standby);
                     peer.session.set_hub_suspect(now, is_suspect);
                 });
             }
+        }
+    }
+
+    /// On a long path, keeps a hub that has just failed from being the reference in the early test of
+    /// its successor. A second test would end too late.
+    fn demote_failed_hub(&mut self) {
+        let Some(Attachment { hub, graceful, .. }) = self.attachment else { return };
+        let previous = self.hub_health.active_hub.replace(hub);
+        let failed = previous.filter(|&it| it != hub && !graceful && self.hubs.has_long_rtt);
+        if let Some(link) = failed.and_then(|hub| self.hubs.find_link_mut(hub)) {
+            link.is_lossy_reference = true;
         }
     }
 
@@ -172,7 +210,13 @@ impl Shop {
 
     /// Starts or continues a test, and returns when to call again.
     pub(super) fn test_hubs(&mut self, now: Timestamp) -> Timestamp {
-        let running = self.hub_health.running.take().or_else(|| {
+        // A test ends with its reference, and the retest of another hub gives way to the active one's.
+        let running = self.hub_health.running.take().filter(|RunningTest { test, .. }| {
+            self.hubs.find_link(test.get_reference_hub()).is_some_and(HubLink::is_healthy)
+                && (self.get_active_hub() == Some(test.get_tested_hub())
+                    || self.plan_active_test(now).is_none())
+        });
+        let running = running.or_else(|| {
             let planned = self.plan_active_test(now);
             if planned.is_some() {
                 tracing::debug!("testing the active hub");
@@ -206,7 +250,9 @@ impl Shop {
         self.hub_health.tested_loss = self.hub_health.tested_loss.max(loss);
         if let Some(verdict) = test.poll_verdict(now) {
             // The loss of a leg is no impairment: the hub reports it, and carries other sessions.
-            if !self.can_test_hub(test.get_tested_hub(), connector) {
+            // But heavy loss also fails a leg for moments.
+            if !self.can_test_hub(test.get_tested_hub(), connector) && !test.has_scattered_losses()
+            {
                 return Timestamp::MAX;
             }
             self.record_reference(&test, verdict);
@@ -291,6 +337,7 @@ impl Shop {
     fn record_reference(&mut self, test: &PairedProbe, verdict: Verdict) {
         let (health, reference) = (&mut self.hub_health, test.get_reference_hub());
         health.has_disturbed_handshake = false;
+        health.needs_early_test = false;
         let is_repetition = health.lossy_reference.is_some_and(|previous| previous != reference);
         let is_inconclusive = verdict == Verdict::Equal && test.has_lossy_reference();
         let is_active = self.attachment.is_some_and(|it| it.hub == test.get_tested_hub());
@@ -301,6 +348,9 @@ impl Shop {
             for link in &mut self.hubs.links {
                 link.is_lossy_reference = replaced == Some(link.dialer.hub);
             }
+        } else if let Some(link) = self.hubs.find_link_mut(reference) {
+            // Otherwise the shop would stay on the tested hub until the retest of the reference.
+            link.impairment_record.take_if(|record| test.has_reference_passed(record.impairment));
         }
     }
 

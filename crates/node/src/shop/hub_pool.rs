@@ -5,6 +5,7 @@ mod search;
 use std::time::Duration;
 
 use nestgate_policy::{HubAddress, HubEntry};
+use nestgate_proxy::LONG_RTT;
 use nestgate_tunnel::Tunnel;
 use nestgate_wire::{GatewayId, Role, Timestamp};
 use rand::rngs::StdRng;
@@ -15,7 +16,8 @@ use crate::message::ConnectorReport;
 use crate::rendezvous::compute_rank;
 use crate::select_worker;
 
-/// The number of healthy hubs to keep tunnels with.
+/// The number of healthy hubs to keep tunnels with. From [`LONG_RTT`] it is one more, because a dial
+/// after the failure of two would end too late.
 const HEALTHY_HUB_COUNT: usize = 2;
 /// A hub that is not healthy gets this long before the next is dialled too: with a working active
 /// hub, and without one.
@@ -41,6 +43,8 @@ pub(super) struct HubPool {
     /// In the order of `entries`.
     pub(super) links: Vec<HubLink>,
     searches: Vec<Search>,
+    /// Whether the fastest uplink that has last worked has an RTT of at least [`LONG_RTT`].
+    pub(super) has_long_rtt: bool,
 }
 
 impl HubPool {
@@ -52,6 +56,7 @@ impl HubPool {
             listed_count: 0,
             links: Vec::new(),
             searches: Vec::new(),
+            has_long_rtt: false,
         };
         pool.set_policy_hubs(&[]);
         pool
@@ -143,7 +148,9 @@ impl HubPool {
         let is_urgent = !self.links.iter().any(HubLink::is_healthy);
         let grace = if is_urgent && active.is_some() { URGENT_DIAL_GRACE } else { DIAL_GRACE };
         let mut usable_count = 0;
-        let mut required_count = HEALTHY_HUB_COUNT;
+        let rtt = self.links.iter().filter_map(HubLink::get_fastest_rtt).min();
+        self.has_long_rtt = rtt.map_or(self.has_long_rtt, |rtt| rtt >= LONG_RTT);
+        let mut required_count = HEALTHY_HUB_COUNT + usize::from(self.has_long_rtt);
         let mut has_deficient = false;
         let mut dial_at = Timestamp::MAX;
         for (id, hub) in &self.entries {

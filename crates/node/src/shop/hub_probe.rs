@@ -11,7 +11,10 @@ use nestgate_wire::{GatewayId, Impairment, Timestamp};
 /// The time between two pairs of probes, plus a 32nd of the RTT. They take under 160 kbit/s,
 /// and up to four times that while only the tested hub loses them.
 const PAIR_INTERVAL: Duration = Duration::from_millis(9);
-/// A probe is lost if its echo takes this much longer than 5/4 of the RTT.
+/// Its limit. On a long path, the pairs of the first round trip must suffice for a verdict.
+const MAX_PAIR_INTERVAL: Duration = Duration::from_millis(11);
+/// A probe is lost if its echo takes this much longer than 5/4 of the RTT, or if one that has left
+/// this much later has returned through the same hub.
 const ECHO_MARGIN: Duration = Duration::from_millis(60);
 /// Each lost probe of the reference excuses this many of the tested hub.
 const LOSS_RATIO: u32 = 5;
@@ -63,6 +66,8 @@ pub(super) struct PairedProbe {
     next_large_at: Timestamp,
     /// The pairs without a result, up to the one before `next_number`.
     pending: VecDeque<Pair>,
+    /// For each hub: when the newest probe that has returned was sent.
+    echoed_until: [Timestamp; 2],
     small: Counts,
     large: Counts,
     loss_run: Option<LossRun>,
@@ -89,6 +94,7 @@ impl LossRun {
 }
 
 struct Pair {
+    sent_at: Timestamp,
     expires_at: Timestamp,
     is_large: bool,
     is_echoed: [bool; 2],
@@ -109,6 +115,7 @@ impl PairedProbe {
             next_pair_at: Timestamp::ZERO,
             next_large_at: Timestamp::ZERO,
             pending: VecDeque::new(),
+            echoed_until: Default::default(),
             small: Counts::default(),
             large: Counts::default(),
             loss_run: None,
@@ -127,6 +134,21 @@ impl PairedProbe {
     /// Whether the losses of the reference have ended the test.
     pub(super) fn has_lossy_reference(&self) -> bool {
         self.small.lost_counts[REFERENCE] >= MAX_REFERENCE_LOST_COUNT
+    }
+
+    /// Whether the reference has shown that it no longer has `impairment`.
+    pub(super) fn has_reference_passed(&self, impairment: Impairment) -> bool {
+        let Counts { pair_count, lost_counts } = match impairment {
+            Impairment::HubDropsLargePackets => &self.large,
+            _ => &self.small,
+        };
+        *pair_count > 0 && lost_counts[REFERENCE] * LOSS_RATIO < *pair_count
+    }
+
+    /// Whether the tested hub has lost many probes before its latest echo, which a cut does not explain.
+    pub(super) fn has_scattered_losses(&self) -> bool {
+        let run_length = self.loss_run.as_ref().map_or(0, |run| run.counted_length);
+        self.small.lost_counts[TESTED] >= run_length + LossThresholds::CONFIRMING.small_count
     }
 
     /// Whether both hubs together have lost half of the probes, which no usable uplink explains.
@@ -161,14 +183,14 @@ impl PairedProbe {
             [(2..), 0] => 4,
             _ => 1,
         };
-        self.next_pair_at = now + (PAIR_INTERVAL + rtt / 32) / speedup;
+        self.next_pair_at = now + ((PAIR_INTERVAL + rtt / 32) / speedup).min(MAX_PAIR_INTERVAL);
         let is_large = now >= self.next_large_at
             && self.large.pair_count < LossThresholds::INDEPENDENT.large_count;
         if is_large {
             self.next_large_at = now + LARGE_INTERVAL + rtt;
         }
         let expires_at = now + rtt * 5 / 4 + ECHO_MARGIN;
-        self.pending.push_back(Pair { expires_at, is_large, is_echoed: [false; 2] });
+        self.pending.push_back(Pair { sent_at: now, expires_at, is_large, is_echoed: [false; 2] });
         let number = self.next_number;
         self.next_number = number.wrapping_add(1);
         Some(self.hubs.map(|hub| HubProbe { hub, number, is_large }))
@@ -180,6 +202,7 @@ impl PairedProbe {
             self.pending.len().checked_sub(age).and_then(|index| self.pending.get_mut(index));
         if let Some((pair, hub)) = pair.zip(self.hubs.iter().position(|&hub| hub == probe.hub)) {
             pair.is_echoed[hub] = true;
+            self.echoed_until[hub] = self.echoed_until[hub].max(pair.sent_at);
             if pair.is_large && hub == TESTED {
                 self.next_large_at = Timestamp::MAX;
             }
@@ -193,7 +216,10 @@ impl PairedProbe {
         } else {
             LossThresholds::INDEPENDENT
         };
-        while let Some(pair) = self.pending.pop_front_if(|pair| now >= pair.expires_at) {
+        let echoed_until = self.echoed_until[TESTED].min(self.echoed_until[REFERENCE]);
+        let has_result =
+            |pair: &mut Pair| now >= pair.expires_at || echoed_until >= pair.sent_at + ECHO_MARGIN;
+        while let Some(pair) = self.pending.pop_front_if(has_result) {
             let counts = if pair.is_large { &mut self.large } else { &mut self.small };
             counts.pair_count += 1;
             if pair.is_echoed[TESTED] {

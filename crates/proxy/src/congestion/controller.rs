@@ -20,6 +20,9 @@ const MIN_BASE_RTT_RISE: f32 = 0.001;
 
 /// A requested burst rate lasts as long as the datagrams of its burst.
 const BURST_HOLD: Duration = Duration::from_millis(150);
+/// After a failover on a long path, the estimate is at most this multiple of the delivered rate, or
+/// half of what it was.
+const BACKLOG_GAIN: f64 = 1.25;
 
 /// The controller of one path.
 pub(crate) struct PathController {
@@ -162,6 +165,14 @@ impl PathController {
             loss_bound = self.loss.get_max_rate(),
             pacing_limited = sent.pacing_limited_fraction,
         );
+    }
+
+    /// Prepares for the backlog of a failover on a long path. The estimate of a sender that sends in
+    /// bursts can be far above the link's rate, and the queue of one round trip then delays every
+    /// repair.
+    pub(crate) fn limit_estimate_for_backlog(&mut self) {
+        let tested_rate = BACKLOG_GAIN * self.model.delivery_rate;
+        self.estimate = tested_rate.clamp(self.estimate / 2.0, self.estimate).max(law::MIN_RATE);
     }
 
     /// Says whether voice on this path is a copy of another path's.

@@ -106,6 +106,10 @@ impl QuicConnection {
         self.connection.is_closed()
     }
 
+    pub(crate) fn is_client(&self) -> bool {
+        self.connection.side().is_client()
+    }
+
     pub(crate) fn is_handshaking(&self) -> bool {
         self.connection.is_handshaking()
     }

@@ -49,6 +49,16 @@ impl HandshakeRepeater {
         }
     }
 
+    /// Whether the Finished has left.
+    pub(crate) fn has_finished(&self) -> bool {
+        self.has_finished
+    }
+
+    /// Makes the next copy due at once.
+    pub(crate) fn request_copy(&mut self) {
+        self.next_copy_at = Timestamp::ZERO;
+    }
+
     /// Whether the present packet has been repeated.
     pub(crate) fn has_sent_copy(&self) -> bool {
         self.copy_count > 0
@@ -75,7 +85,8 @@ impl HandshakeRepeater {
 pub(crate) struct ResponseRepeater {
     /// Each is followed by the generation of its subflow.
     datagrams: Vec<Vec<u8>>,
-    /// When they were first sent, and when last.
+    /// When they were first sent, and when they may next be repeated. The first repetition does not
+    /// wait, because it can answer the Initial's copy through another hub.
     sent_times: Option<[Timestamp; 2]>,
     is_due: bool,
 }
@@ -90,10 +101,8 @@ impl ResponseRepeater {
 
     /// Takes a further Initial, and returns whether copies are due.
     pub(crate) fn record_initial(&mut self, now: Timestamp) -> bool {
-        if let Some([_, sent_at]) =
-            self.sent_times.as_mut().filter(|it| now >= it[1] + MIN_INTERVAL)
-        {
-            *sent_at = now;
+        if let Some([_, next_copy_at]) = self.sent_times.as_mut().filter(|it| now >= it[1]) {
+            *next_copy_at = now + MIN_INTERVAL;
             self.is_due = true;
         }
         self.is_due

@@ -31,6 +31,13 @@ const ELASTIC_TIMER_SLACK: Duration = Duration::from_millis(400);
 const POLL_PACKET_COUNT: u8 = 32;
 /// A 1-RTT packet longer than this holds more than ACKs and other control frames.
 const MAX_CONTROL_PACKET: usize = 100;
+/// From this RTT, the 3 s of a failover leave no time to repeat a handshake or to dial a hub.
+pub const LONG_RTT: Duration = Duration::from_millis(200);
+/// On such a path, this many of a subflow's first transmissions cross two hubs: the handshake, and
+/// the first payments.
+const COPIED_TRANSMISSION_COUNT: u8 = 8;
+/// A handshake that is younger than this many RTTs has not backed off.
+const MAX_RESUMED_HANDSHAKE_RTTS: u32 = 3;
 
 /// Whether an inner packet looks like a client's QUIC Initial (RFC 9000, section 17.2.2).
 pub fn is_handshake_start(packet: &[u8]) -> bool {
@@ -98,6 +105,13 @@ pub(crate) struct Subflow {
     pub(crate) created_at: Timestamp,
     pub(crate) stalled_since: Option<StallStart>,
     local_instance: u64,
+    /// What remains of [`COPIED_TRANSMISSION_COUNT`].
+    remaining_copy_count: u8,
+    /// At the shop: whether the next transmission has a report, which attaches the session to the hub
+    /// that relays it.
+    has_queued_report: bool,
+    /// At the shop, on a long path: until when a handshake is continued instead of replaced.
+    resumable_until: Timestamp,
     /// At the shop, until the connector confirms the handshake.
     handshake_repeater: Option<Box<HandshakeRepeater>>,
     /// At the connector, during the handshake.
@@ -123,6 +137,8 @@ pub(crate) struct SubflowSettings<'a> {
     pub(crate) connection: ConnectionSettings<'a>,
     pub(crate) local_instance: u64,
     pub(crate) generation: u8,
+    /// Whether the path's base RTT is at least [`LONG_RTT`].
+    pub(crate) has_long_rtt: bool,
 }
 
 impl Subflow {
@@ -130,8 +146,12 @@ impl Subflow {
     pub(crate) fn connect(now: Timestamp, settings: &SubflowSettings<'_>) -> Option<Box<Self>> {
         let mut subflow =
             Self::new(now, settings, QuicConnection::connect(now, &settings.connection)?);
-        subflow.handshake_repeater =
-            Some(Box::new(HandshakeRepeater::new(now, settings.connection.rtt)));
+        let rtt = settings.connection.rtt;
+        subflow.handshake_repeater = Some(Box::new(HandshakeRepeater::new(now, rtt)));
+        if settings.has_long_rtt {
+            subflow.remaining_copy_count = COPIED_TRANSMISSION_COUNT;
+            subflow.resumable_until = now + MAX_RESUMED_HANDSHAKE_RTTS * rtt;
+        }
         Some(subflow)
     }
 
@@ -145,6 +165,7 @@ impl Subflow {
             .then(|| QuicConnection::accept(now, &settings.connection, packet))??;
         let mut subflow = Self::new(now, settings, connection);
         subflow.response_repeater = Some(Box::default());
+        subflow.remaining_copy_count = COPIED_TRANSMISSION_COUNT;
         Some(subflow)
     }
 
@@ -171,6 +192,9 @@ impl Subflow {
             created_at: now,
             stalled_since: None,
             local_instance: settings.local_instance,
+            remaining_copy_count: 0,
+            has_queued_report: false,
+            resumable_until: Timestamp::ZERO,
             handshake_repeater: None,
             response_repeater: None,
             reassembler: Reassembler::default(),
@@ -188,6 +212,43 @@ impl Subflow {
     /// At the shop: whether the connector has completed the handshake too.
     pub(crate) fn is_handshake_confirmed(&self) -> bool {
         self.connection.is_handshake_confirmed()
+    }
+
+    /// Whether the packets of the next transmission may also cross a second hub.
+    pub(crate) fn is_copied(&self) -> bool {
+        self.remaining_copy_count > 0 && !self.has_queued_report
+    }
+
+    /// At the shop: whether the Finished is about to leave through two hubs, so that no report may
+    /// share its datagram.
+    pub(crate) fn has_unsent_finished(&self) -> bool {
+        let repeater = self.handshake_repeater.as_ref();
+        self.is_copied() && self.needs_poll && repeater.is_some_and(|it| !it.has_finished())
+    }
+
+    /// At the shop: sends the unanswered packet of a young handshake on a long path again. Returns
+    /// whether there is one.
+    pub(crate) fn repeat_handshake(&mut self, now: Timestamp) -> bool {
+        let is_resumable = now < self.resumable_until;
+        let Some(repeater) = self.handshake_repeater.as_mut().filter(|_| is_resumable) else {
+            return false;
+        };
+        repeater.request_copy();
+        self.needs_poll = true;
+        true
+    }
+
+    /// Sends the instance again on a new stream, unless that has happened, because QUIC would first
+    /// wait for an ACK. Returns the chunks that this withdraws.
+    pub(crate) fn repeat_instance(&mut self) -> VecDeque<SentChunk> {
+        if self.connection.get_send_stream_index() != Some(0) {
+            return VecDeque::new();
+        }
+        if self.kind == ConnectionKind::Elastic {
+            self.connection.reset_stream();
+            self.open_stream();
+        }
+        self.withdraw_chunks()
     }
 
     /// Counts this end's QUIC packets, and the peer's direct packets, whose loss only this end sees.
@@ -315,6 +376,7 @@ impl Subflow {
 
     /// During a call, a report travels in a direct packet, so that it causes no ACK.
     pub(crate) fn send_report(&mut self, now: Timestamp, frame: Bytes) {
+        self.has_queued_report = self.connection.is_client();
         // Every packet of the peer answers it, and the peer reports on the call's datagrams.
         self.unanswered_since.get_or_insert(now);
         let is_in_call = now < self.datagram_sent_at + VOICE_TIMER_SLACK;
@@ -426,6 +488,11 @@ impl Subflow {
         buffer: &mut Vec<u8>,
         mut emit: impl FnMut(&mut Vec<u8>),
     ) {
+        let (is_copied, mut has_output) = (self.is_copied(), false);
+        let mut emit = |packet: &mut Vec<u8>| {
+            has_output = true;
+            emit(packet)
+        };
         // The opening of a flow travels in a QUIC packet, and precedes its first datagram.
         self.poll_connection(now, buffer, &mut emit);
         if let Some(direct) = &mut self.direct {
@@ -434,6 +501,8 @@ impl Subflow {
                 emit(packet);
             });
         }
+        self.remaining_copy_count -= u8::from(is_copied && has_output);
+        self.has_queued_report &= !has_output;
     }
 
     fn has_late_timers(&self) -> bool {
@@ -457,13 +526,14 @@ impl Subflow {
             self.emit_packets(now, buffer, &mut emit);
             self.connection.handle_timeout(now);
         }
+        // The peer drops 1-RTT packets that precede the Finished.
+        if let Some(packet) = self.handshake_repeater.as_mut().and_then(|it| it.poll_packet(now)) {
+            emit(&mut packet.to_vec());
+        }
         self.emit_packets(now, buffer, &mut emit);
         self.update_usability();
         self.timeout = self.connection.poll_timeout();
-        if let Some(repeater) = &mut self.handshake_repeater {
-            if let Some(packet) = repeater.poll_packet(now) {
-                emit(&mut packet.to_vec());
-            }
+        if let Some(repeater) = &self.handshake_repeater {
             self.timeout = self.timeout.min(repeater.poll_timeout());
         }
     }

@@ -12,7 +12,7 @@ use crate::flow::table::FlowTable;
 use crate::message::{Report, SubflowReceipt};
 use crate::quic::connection::{ConnectionKind, ConnectionSettings};
 use crate::quic::segment::SEGMENT_MARKER;
-use crate::quic::subflow::{SentChunk, StallStart, Subflow, SubflowSettings};
+use crate::quic::subflow::{LONG_RTT, SentChunk, StallStart, Subflow, SubflowSettings};
 use crate::quic::tls::Credentials;
 use crate::side::Side;
 
@@ -40,6 +40,9 @@ const CANDIDATE_TIMEOUT_FACTOR: u32 = 16;
 const MIN_ELASTIC_STALL_TIMEOUT: Duration = Duration::from_millis(400);
 const ELASTIC_STALL_RTTS: u32 = 8;
 const SUSPENSION_TIME: Duration = Duration::from_secs(2);
+/// A chunk on a path that its class has left is overdue after two RTTs and this margin, which covers
+/// the interval between reports.
+const ABANDONED_CHUNK_MARGIN: Duration = Duration::from_millis(150);
 /// Another path also takes over when the queue delay exceeds the first of these times, and the
 /// chunks in flight need more than the second to leave the queue. Both are in seconds.
 const LONG_QUEUE_DELAY: f32 = 0.25;
@@ -49,6 +52,9 @@ const MAX_DRAIN_TIME: f32 = 1.0;
 const RTT_MARGIN: Duration = Duration::from_millis(100);
 /// A new subflow assumes no longer RTT than this. After a peer's pause, one signal shows its length.
 const MAX_INITIAL_RTT: Duration = Duration::from_secs(1);
+/// The least RTT of an elastic subflow through a saturated hub, which queues its packets for 0.4 s in
+/// each direction. The repetitions of a handshake that assumes less would keep that queue.
+const SATURATED_HUB_RTT: Duration = Duration::from_millis(800);
 /// The handshakes of a path start at random times in consecutive intervals of this fraction of its
 /// RTT. Sent together, or with those of another session, they overflow a short buffer, and repeat
 /// that on equal timers.
@@ -102,6 +108,8 @@ pub(crate) struct SubflowSet {
     /// Per path, until when its subflows have nothing to send by themselves. Access to one for
     /// sending resets the time.
     pub(crate) idle_until: [Timestamp; MAX_PATHS],
+    /// At the shop: whether the session's hub drops packets for lack of CPU time.
+    pub(crate) is_hub_saturated: bool,
     rng: StdRng,
 }
 
@@ -115,6 +123,7 @@ impl SubflowSet {
             peer_key,
             slots,
             idle_until: Default::default(),
+            is_hub_saturated: false,
             rng,
         }
     }
@@ -262,13 +271,17 @@ impl SubflowSet {
 
     /// Restarts loss recovery on a path that works again, or runs through another hub. The shop
     /// replaces incomplete handshakes: their timers have backed off, and the connector may have
-    /// discarded its half.
+    /// discarded its half. On a long path it continues young ones, whose copies may have arrived.
     pub(crate) fn resume_path(&mut self, now: Timestamp, path: usize, flows: &mut FlowTable) {
         let is_shop = self.credentials.side == Side::Shop;
         for class in SUBFLOW_CLASSES {
             let slot = &mut self.slots[SubflowIndex::new(path, class).0];
             slot.candidate.take_if(|_| is_shop);
-            if let Some(removed) =
+            if let Some(subflow) = &mut slot.current
+                && subflow.repeat_handshake(now)
+            {
+                reinject(subflow.repeat_instance(), flows);
+            } else if let Some(removed) =
                 slot.current.take_if(|subflow| is_shop && !subflow.is_handshake_confirmed())
             {
                 reinject(removed.sent_chunks, flows);
@@ -279,6 +292,37 @@ impl SubflowSet {
                 subflow.stalled_since = None;
                 subflow.elastic.probe_timer.expires_at = now;
                 subflow.send_ping();
+            }
+        }
+    }
+
+    /// At the shop: repeats the young handshakes of long paths.
+    pub(crate) fn repeat_handshakes(&mut self, now: Timestamp) {
+        for subflow in self.slots.iter_mut().filter_map(|slot| slot.current.as_mut()) {
+            if subflow.repeat_handshake(now) {
+                self.idle_until = Default::default();
+            }
+        }
+    }
+
+    /// Returns the overdue chunks of payments, voice and control to their flows, if `routes` have
+    /// left their path. It may still answer, and pass none of them.
+    pub(crate) fn withdraw_abandoned_chunks(
+        &mut self,
+        now: Timestamp,
+        routes: &Routes,
+        signals: [&PathSignal; MAX_PATHS],
+        flows: &mut FlowTable,
+    ) {
+        for (path, signal) in signals.into_iter().enumerate() {
+            let index = SubflowIndex::new(path, Class::Payment);
+            let oldest = self.slots[index.0].current.as_ref().and_then(|it| it.sent_chunks.front());
+            let timeout = || 2 * Duration::from_secs_f32(signal.get_rtt()) + ABANDONED_CHUNK_MARGIN;
+            if oldest.is_some_and(|chunk| now - chunk.sent_at > timeout()) {
+                self.reinject_chunks(index, flows, |class| {
+                    let route = class.map_or(routes.control, |class| routes.pinned[class as usize]);
+                    route.is_some_and(|route| route != path)
+                });
             }
         }
     }
@@ -304,7 +348,7 @@ impl SubflowSet {
         let is_shop = self.credentials.side == Side::Shop;
         for index in SubflowIndex::iter_all() {
             let signal = signals[index.get_path()];
-            let rtt = Duration::from_secs_f32(signal.get_rtt());
+            let rtt = self.get_rtt(index, signal);
             let timeout = ANSWER_TIMEOUT + rtt;
             let is_expired = |since: Timestamp, rtt_count: u32| {
                 signal.is_up() && now - since > REPAIR_TIMEOUT.max(rtt_count * rtt)
@@ -472,6 +516,12 @@ impl SubflowSet {
         Subflow::connect(now, &self.make_settings(index, generation, signal))
     }
 
+    fn get_rtt(&self, index: SubflowIndex, signal: &PathSignal) -> Duration {
+        let rtt = Duration::from_secs_f32(signal.get_rtt());
+        let is_queued = self.is_hub_saturated && index.get_class() != Class::Payment;
+        if is_queued { rtt.max(SATURATED_HUB_RTT) } else { rtt }
+    }
+
     fn is_ready(&self, now: Timestamp, path: usize, class: Class) -> bool {
         let index = SubflowIndex::new(path, class);
         self.is_usable(index) && now >= self.slots[index.0].suspended_until
@@ -509,10 +559,16 @@ impl SubflowSet {
             credentials: &self.credentials,
             peer_key: &self.peer_key,
             kind,
-            rtt: Duration::from_secs_f32(signal.get_rtt()).min(MAX_INITIAL_RTT),
+            rtt: self.get_rtt(index, signal).min(MAX_INITIAL_RTT),
             seed: self.rng.random(),
         };
-        SubflowSettings { connection, local_instance: self.local_instance, generation }
+        let has_long_rtt = signal.base_rtt >= LONG_RTT.as_secs_f32();
+        SubflowSettings {
+            connection,
+            local_instance: self.local_instance,
+            generation,
+            has_long_rtt,
+        }
     }
 }
 

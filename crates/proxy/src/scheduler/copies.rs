@@ -1,9 +1,10 @@
 //! Sends the copies of voice and payments, and the messages that must cross a particular hub.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
-use nestgate_wire::{Class, GatewayId, MAX_PATHS};
+use nestgate_wire::{Class, GatewayId, MAX_PATHS, Timestamp};
 
 use super::{Content, Scheduler};
 use crate::congestion::pacer::PriorityTraffic;
@@ -13,6 +14,9 @@ use crate::packet::InnerPacket;
 use crate::quic::subflow_set::SubflowIndex;
 use crate::redundancy::{CopyQueue, CopyRoute, Payload};
 
+/// A hub that has relayed an Initial takes copies for this long: three RTTs of a satellite.
+const RELAY_LIFETIME: Duration = Duration::from_secs(2);
+
 /// What a session sends beside the originals.
 #[derive(Default)]
 pub(crate) struct Copies {
@@ -20,6 +24,7 @@ pub(crate) struct Copies {
     pub(crate) standby: Option<GatewayId>,
     /// See [`Session::set_handshake_hub`](crate::Session::set_handshake_hub).
     pub(crate) handshake_hub: Option<GatewayId>,
+    pub(crate) handshake_relays: HandshakeRelays,
     pub(crate) hub_messages: VecDeque<HubMessage>,
     /// Those of payments and of voice, indexed by `Class as usize`.
     queues: [CopyQueue; 2],
@@ -28,7 +33,40 @@ pub(crate) struct Copies {
 impl Copies {
     /// Discards all that belongs to the peer's previous instance.
     pub(crate) fn clear(&mut self) {
-        *self = Self { handshake_hub: self.handshake_hub, ..Self::default() };
+        let Self { handshake_hub, handshake_relays, .. } = *self;
+        *self = Self { handshake_hub, handshake_relays, ..Self::default() };
+    }
+}
+
+/// The hubs that the first packets of a subflow cross (see `Subflow::is_copied`).
+#[derive(Clone, Copy, Default)]
+pub(crate) struct HandshakeRelays {
+    /// The hub of the session's attachment.
+    pub(crate) active: Option<GatewayId>,
+    /// The latest two, newest first, each with the time until which it counts. At a shop that is its
+    /// standby, and at a connector each hub that has relayed an Initial.
+    hubs: [Option<(GatewayId, Timestamp)>; 2],
+}
+
+impl HandshakeRelays {
+    pub(crate) fn set_standby(&mut self, hub: Option<GatewayId>) {
+        self.hubs = [hub.map(|hub| (hub, Timestamp::MAX)), None];
+    }
+
+    pub(crate) fn record_initial(&mut self, now: Timestamp, hub: GatewayId) {
+        let other = self.hubs.into_iter().flatten().find(|&(other, _)| other != hub);
+        self.hubs = [Some((hub, now + RELAY_LIFETIME)), other];
+    }
+
+    /// The hub that takes the copy of a packet for `hub`, where `None` is the active one.
+    pub(super) fn find_copy_hub(
+        &self,
+        now: Timestamp,
+        hub: Option<GatewayId>,
+    ) -> Option<GatewayId> {
+        let original = hub.or(self.active).or(self.hubs[0].map(|(newest, _)| newest));
+        let mut relays = self.hubs.into_iter().flatten();
+        relays.find(|&(hub, until)| Some(hub) != original && now < until).map(|(hub, _)| hub)
     }
 }
 

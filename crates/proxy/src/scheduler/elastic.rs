@@ -16,8 +16,8 @@ use crate::quic::subflow_set::SubflowIndex;
 /// Video gets this many bytes for each byte of bulk when both wait. Bulk is shed first, but never
 /// stalls.
 const VIDEO_WEIGHT: f64 = 15.0;
-/// Bulk's debt ends after this many seconds. A path whose rate has fallen would otherwise take many
-/// seconds to make up for one large packet.
+/// Bulk's debt ends after this many seconds, but only once per turn of video. A path whose rate has fallen
+/// would otherwise take many seconds to make up for one large packet.
 const MAX_BULK_WAIT: f64 = 0.5;
 /// The most bytes that bulk earns while it has nothing to send: one packet.
 const MAX_IDLE_BULK_CREDIT: f64 = 1500.0;
@@ -28,6 +28,9 @@ const AVERAGE_TIME: f64 = 0.5;
 const MAX_PACKET_TIME: f64 = 0.016;
 /// While either end is short of CPU time, a packet holds this many bursts if that is more.
 const BURSTS_PER_PACKET: f64 = 16.0;
+/// At the rate that a backlog has really had, a packet takes at most this many seconds. If either end
+/// pauses for most of the time, that rate is a hundredth of the path's.
+const MAX_ACTUAL_PACKET_TIME: f64 = 0.25;
 /// The greatest probability that a packet of several segments loses one. It is under the 2% of
 /// headers that such a packet saves.
 const MAX_PACKET_LOSS: f64 = 0.01;
@@ -46,6 +49,8 @@ pub(super) struct ClassShares {
     bulk_credit: f64,
     /// The seconds since bulk's last turn.
     bulk_wait: f64,
+    /// Whether `MAX_BULK_WAIT` has ended a debt since video's last turn.
+    has_ended_debt: bool,
     /// Per class, the bytes sent in about the last `AVERAGE_TIME`, and when they were last decayed.
     pub(super) recent_bytes: [f64; 4],
     /// The seconds of that period in which video or bulk waited for the path.
@@ -58,7 +63,7 @@ impl ClassShares {
     pub(super) fn update(&mut self, now: Timestamp) {
         let elapsed = (now - std::mem::replace(&mut self.decayed_at, now)).as_secs_f64();
         self.bulk_wait += elapsed;
-        if self.bulk_wait >= MAX_BULK_WAIT {
+        if self.bulk_wait >= MAX_BULK_WAIT && !std::mem::replace(&mut self.has_ended_debt, true) {
             self.bulk_credit = self.bulk_credit.max(1.0);
         }
         let decay = (-elapsed / AVERAGE_TIME).exp();
@@ -81,18 +86,23 @@ impl ClassShares {
         self.recent_bytes[class as usize] += bytes;
         if class == Class::Video {
             self.bulk_credit = self.bulk_credit.min(MAX_IDLE_BULK_CREDIT) + bytes / VIDEO_WEIGHT;
+            self.has_ended_debt = false;
         } else if self.bulk_credit > 0.0 {
             self.bulk_credit -= bytes;
             self.bulk_wait = 0.0;
         }
     }
 
-    /// The bytes per second that `class` can expect of a path with the capacity `estimate`.
+    /// The bytes per second that both classes can expect of a path with the capacity `estimate`.
+    fn get_path_rate(&self, estimate: f64) -> f64 {
+        // Calls, the window, pauses and a gain under 1 all keep video and bulk below the estimate.
+        // Without a backlog the quotient is infinite or NaN, and `min` returns `estimate`.
+        estimate.min(self.recent_bytes.iter().sum::<f64>() / self.recent_backlog_time)
+    }
+
+    /// The same for `class` alone.
     fn get_class_rate(&self, class: Class, estimate: f64) -> f64 {
-        // Calls, the window and a gain under 1 all keep video and bulk below the estimate. Without a
-        // backlog the quotient is infinite or NaN, and `min` returns `estimate`.
-        let path_rate =
-            estimate.min(self.recent_bytes.iter().sum::<f64>() / self.recent_backlog_time);
+        let path_rate = self.get_path_rate(estimate);
         let video_rate = if class == Class::Bulk {
             self.recent_bytes[Class::Video as usize] / AVERAGE_TIME
         } else {
@@ -310,7 +320,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             rate = rate.min(limit);
         }
         let batch_time = self.batch_time.max(self.flows.coalescer.peer_batch_time.as_secs_f64());
-        let byte_count = rate * MAX_PACKET_TIME.max(BURSTS_PER_PACKET * batch_time);
+        let byte_count = (rate * MAX_PACKET_TIME.max(BURSTS_PER_PACKET * batch_time))
+            .min(sender.shares.get_path_rate(rate) * MAX_ACTUAL_PACKET_TIME);
         let packet_length =
             match compute_segment_count(byte_count, sender.controller.signal.loss, segment_size) {
                 1 => segment_size,
@@ -430,6 +441,18 @@ mod tests {
             shares.update(Timestamp::ZERO + Duration::from_millis(millis));
             assert_eq!(shares.select_class(true, true), Some(expected_class));
         }
+    }
+
+    #[test]
+    fn video_has_every_second_turn_if_each_packet_outlasts_the_debt_of_bulk() {
+        let mut shares = ClassShares::default();
+        let classes = [1, 2, 3, 4].map(|seconds| {
+            shares.update(Timestamp::ZERO + Duration::from_secs(seconds));
+            let class = shares.select_class(true, true).unwrap();
+            shares.charge_turn(class, 63_000);
+            class
+        });
+        assert_eq!(classes, [Class::Bulk, Class::Video, Class::Bulk, Class::Video]);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use nestgate_wire::{Class, GatewayId, Timestamp, encode_record};
 
 use super::Session;
 use crate::message::{DatagramHeader, HubProbe, Report};
+use crate::quic::subflow::LONG_RTT;
 use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex};
 use crate::scheduler::HubMessage;
 use crate::side::Side;
@@ -81,11 +82,30 @@ impl LossMeter {
 
 impl Session {
     /// At the shop: names the hub that takes copies while the active one is suspect.
-    pub fn set_standby(&mut self, hub: Option<GatewayId>) {
+    pub fn set_standby(&mut self, now: Timestamp, hub: Option<GatewayId>) {
         if hub.is_some() && hub != self.hubs.standby {
             self.peer.reported_at = None;
+            self.subflows.repeat_handshakes(now);
         }
         self.hubs.standby = hub;
+        self.copies.handshake_relays.set_standby(hub);
+    }
+
+    /// At the connector: records that `hub` has relayed an Initial. If another one has too, the answer
+    /// crosses both.
+    pub fn record_handshake_relay(&mut self, now: Timestamp, hub: GatewayId) {
+        self.copies.handshake_relays.record_initial(now, hub);
+    }
+
+    /// Whether the control path has a base RTT of at least [`LONG_RTT`].
+    pub fn has_long_rtt(&self) -> bool {
+        let signal = self.routes.control.map(|path| self.get_signal(path));
+        signal.is_some_and(|signal| signal.base_rtt >= LONG_RTT.as_secs_f32())
+    }
+
+    /// At the shop: says whether the active hub drops packets for lack of CPU time.
+    pub fn set_hub_saturated(&mut self, is_saturated: bool) {
+        self.subflows.is_hub_saturated = is_saturated;
     }
 
     /// The standby hub that the shop has named.
@@ -144,8 +164,19 @@ impl Session {
         self.hubs.echoes.pop_front()
     }
 
-    /// Discards the suspicion and loss that belong to the previous active hub.
+    /// Discards the suspicion and loss that belong to the previous active hub, and limits the rate at
+    /// which a long path repeats what that hub has lost.
     pub(super) fn clear_previous_hub(&mut self) {
+        let has_failed = self.attachment.is_some_and(|attachment| !attachment.graceful);
+        for (path, sender) in self.paths.iter_mut().enumerate().filter(|_| has_failed) {
+            let is_long = sender.controller.signal.base_rtt >= LONG_RTT.as_secs_f32();
+            let index = SubflowIndex::new(path, Class::Bulk);
+            let is_only_route =
+                self.routes.pinned[Class::Bulk as usize].is_none_or(|it| it == path);
+            if is_long && is_only_route && self.subflows.has_chunks_in_flight(index) {
+                sender.controller.limit_estimate_for_backlog();
+            }
+        }
         let meters = self.hubs.meters.map(|meter| LossMeter { recent_counts: [0.0; 2], ..meter });
         self.hubs = HubState { meters, ..HubState::default() };
     }
@@ -210,6 +241,7 @@ impl Session {
         if self.get_loss_percent() >= 2 * self.hubs.reported_loss_percent + LOSS_STEP_PERCENT {
             self.peer.reported_at = None;
         }
+        self.copies.handshake_relays.active = self.attachment.map(|attachment| attachment.hub);
         let is_suspect = self.is_hub_suspect(now);
         // A shop that only waits for a response notices nothing until its next keepalive.
         let is_downlink_suspect = self.subflows.credentials.side == Side::Connector

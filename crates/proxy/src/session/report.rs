@@ -74,6 +74,12 @@ impl Session {
         if self.subflows.handle_receipts(now, &report, &self.routes, signals, &mut self.flows) {
             self.maintenance_at = now;
         }
+        self.subflows.withdraw_abandoned_chunks(
+            now,
+            &self.adjusted_routes,
+            signals,
+            &mut self.flows,
+        );
         self.unconfirmed_routed.handle_receipts(report.routed.as_deref());
         for receipt in report.datagrams {
             self.datagrams.handle_receipt(receipt);
@@ -124,6 +130,9 @@ impl Session {
             .map(|path| SubflowIndex::new(path, Class::Payment))
             .find(|&index| self.subflows.is_usable(index));
         let Some(index) = index else { return Timestamp::MAX };
+        if self.subflows.get_usable(index).is_some_and(|subflow| subflow.has_unsent_finished()) {
+            return now;
+        }
         self.flows.announce_deliveries();
         let report = Report {
             clock: self.datagrams.peer_clock.read_micros(now),

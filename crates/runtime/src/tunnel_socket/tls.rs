@@ -249,6 +249,22 @@ impl TlsChannels {
         self.remove_channels(|channel| channel.address.socket == uplink_index);
     }
 
+    /// At a shop whose hubs have stopped answering on an uplink: closes the connections that the
+    /// hub's host does not acknowledge either. After a change of address, only new ones can work.
+    pub(crate) fn close_silent_connections(&mut self, uplink_index: usize) {
+        let is_silent = |channel: &Channel| {
+            let connection = channel.slots[Priority::Urgent as usize].connection.as_ref();
+            channel.address.socket == uplink_index && connection.is_some_and(|it| it.is_silent())
+        };
+        let silent = self.channels.iter().filter(|(_, channel)| is_silent(channel));
+        for index in silent.map(|(index, _)| index).collect::<Vec<_>>() {
+            for priority in Priority::ALL {
+                let error = std::io::Error::from_raw_os_error(libc::ETIMEDOUT);
+                self.close_connection(index, priority, &error);
+            }
+        }
+    }
+
     fn probe_elastic_connection(&mut self, index: usize) {
         let slot = &mut self.channels[index].slots[Priority::Elastic as usize];
         if let Some(connection) = &mut slot.connection {
@@ -338,6 +354,8 @@ impl TlsChannels {
     fn close_connection(&mut self, index: usize, priority: Priority, error: &std::io::Error) {
         let channel = &mut self.channels[index];
         debug!(peer = %channel.address.remote.ip(), ?priority, %error, "a TLS connection has ended");
+        // The end of the urgent connection causes a write on the other, which can cross its reset.
+        let follows_urgent = channel.slots[Priority::Urgent as usize].connection.is_none();
         let slot = &mut channel.slots[priority as usize];
         if let Some((connection, (dialled_at, size))) = slot.connection.take().zip(slot.latest_dial)
         {
@@ -345,7 +363,8 @@ impl TlsChannels {
             let next = size.select_next(&Failure {
                 lifetime: get_time() - dialled_at,
                 acknowledged_bytes: get_tcp_info(&connection.socket).tcpi_bytes_acked,
-                has_hub_given_up: !has_timed_out,
+                has_hub_given_up: !has_timed_out && !follows_urgent,
+                is_handshaking: connection.is_handshaking(),
                 segments: connection.segments,
             });
             // The other connection may have found a size that this one had no reason to test.

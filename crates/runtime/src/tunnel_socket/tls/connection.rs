@@ -26,6 +26,9 @@ const ACK_TIMEOUT: Duration = Duration::from_secs(4);
 /// only a new connection then keeps the 3 s of a failover.
 const SHOP_ACK_TIMEOUT: Duration = Duration::from_secs(1);
 const SHOP_ACK_TIMEOUT_RTTS: u32 = 4;
+/// A connection is silent if its data has had no ACK for two RTTs and this long, which covers a
+/// delayed ACK and one retransmission.
+const MIN_SILENCE: Duration = Duration::from_millis(100);
 /// Options of Linux 6.15, from `linux/tcp.h`.
 const TCP_RTO_MIN_US: libc::c_int = 45;
 const TCP_DELACK_MAX_US: libc::c_int = 46;
@@ -140,6 +143,16 @@ impl Connection {
 
     pub(super) fn is_handshaking(&self) -> bool {
         self.session.is_handshaking()
+    }
+
+    /// Whether the connection is established, and waits in vain for an ACK. Bytes from an address
+    /// that the host no longer has stay unsent.
+    pub(super) fn is_silent(&self) -> bool {
+        let info = get_tcp_info(&self.socket);
+        let rtt = Duration::from_micros(info.tcpi_rtt.into());
+        !self.is_handshaking()
+            && (info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0)
+            && Duration::from_millis(info.tcpi_last_ack_recv.into()) > 2 * rtt + MIN_SILENCE
     }
 
     pub(super) fn has_output(&self) -> bool {

@@ -10,6 +10,8 @@ use std::time::Duration;
 const SEGMENT_SIZES: [u32; 3] = [1220, 536, 196];
 /// A connection that was open for less than this may have failed for its segment size.
 const MAX_BLOCKED_LIFETIME: Duration = Duration::from_secs(10);
+/// A hub gives up on a blocked segment after 4 s or more.
+const MIN_HUB_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// An index in `SEGMENT_SIZES`.
 #[derive(Clone, Copy, Default)]
@@ -31,11 +33,17 @@ impl SegmentSize {
         if failure.lifetime >= MAX_BLOCKED_LIFETIME {
             return larger;
         }
-        let SegmentRecord { sent_length, sent_end, received_length, .. } = failure.segments;
+        let SegmentRecord { written_bytes, sent_length, sent_end, received_length } =
+            failure.segments;
+        // After the handshake, a hub gives up silently, and resets the connection only when the shop
+        // writes. A process that exits, or is at its limits, ends it unasked.
+        let has_hub_given_up = failure.has_hub_given_up
+            && failure.lifetime >= MIN_HUB_TIMEOUT
+            && (failure.is_handshaking || failure.acknowledged_bytes <= written_bytes);
         let is_blocked = smaller.is_some_and(|&smaller| {
             // An outage leaves the largest segment acknowledged, and ends in a timeout at the shop.
             (sent_length > smaller as usize && failure.acknowledged_bytes <= sent_end)
-                || (failure.has_hub_given_up && received_length < self.get_bytes() as usize)
+                || (has_hub_given_up && received_length < self.get_bytes() as usize)
         });
         Self(self.0 + usize::from(is_blocked))
     }
@@ -74,6 +82,7 @@ pub(super) struct Failure {
     pub(super) acknowledged_bytes: u64,
     /// Whether the hub has reset it, or has not completed the TLS handshake.
     pub(super) has_hub_given_up: bool,
+    pub(super) is_handshaking: bool,
     pub(super) segments: SegmentRecord,
 }
 
@@ -92,6 +101,8 @@ mod tests {
             (0, 1701, false, 100, 2, 1220),
             (0, 1701, true, 100, 5, 536),
             (0, 1701, true, 1400, 5, 1220),
+            (0, 1701, true, 100, 1, 1220),
+            (0, 3101, true, 100, 5, 1220),
             (1, 0, false, 0, 4, 536),
             (2, 0, false, 0, 4, 536),
             (1, 1701, false, 1400, 60, 1220),
@@ -100,7 +111,13 @@ mod tests {
             [300, 1400, 1400].into_iter().for_each(|length| segments.record_write(length));
             segments.record_packet(received_length);
             let lifetime = Duration::from_secs(seconds);
-            let failure = Failure { lifetime, acknowledged_bytes, has_hub_given_up, segments };
+            let failure = Failure {
+                lifetime,
+                acknowledged_bytes,
+                has_hub_given_up,
+                is_handshaking: false,
+                segments,
+            };
             assert_eq!(SegmentSize(index).select_next(&failure).get_bytes(), expected);
         }
     }
