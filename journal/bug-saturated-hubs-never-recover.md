@@ -36,6 +36,12 @@ No byte is lost from the first row on. The last row is for slower hubs. At 4%, t
 any change decides whether they saturate again after the crash. At 3%, and with 200 shops at 12%, calls alone exceed the
 hubs, and all bytes arrive after the traffic's end.
 
+## Open
+
+At 2% (`storm-2`), 132 flows still had no progress for 10 s. The shops replaced 40 handshakes a second, of which under a fifth
+got an answer. Through a saturated hub, an elastic handshake now assumes an RTT of 0.8 s, which left 69 flows. A backoff
+between replacements is the next thing to try.
+
 ## Failed attempts
 
 - A backoff of failovers: the hubs still had 28,000 packets/s.

@@ -113,3 +113,6 @@ The case `overlap-1` has them. They pass since [handshakes cross two hubs](bug-h
 ## What remains
 
 The fuzzer allowed 7.5 RTTs where that exceeded 3 s. Its limit is now 3 s for every seed.
+
+Seeds 0 to 12,295 and the four above guided these changes. Seeds 40,000 to 59,999 then ran once, and all pass. The family has no shop
+with only a satellite; `scenarios/overlap/` has three such cases, which pass with 2.5 to 2.95 s.

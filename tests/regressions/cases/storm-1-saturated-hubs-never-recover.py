@@ -7,16 +7,18 @@ Failure: the shops' reactions to lost answers keep the hubs saturated, and no by
 """
 
 import json
+import os
 import subprocess
 from pathlib import Path
 
 from harness.case import BINARY, IS_CONTROL, RUN_DIRECTORY, report_verdict
 
 TIMEOUT_S = 100
+CPU_SPEED = os.environ.get("HUB_CPU_SPEED", "0.04")
 REPLACEMENTS = {
     "count = 1050": "count = 40",
     "warmup_s = 20": "warmup_s = 5",
-    "peer_rtt_ms = 2": f"peer_rtt_ms = 2\ncpu_speed = {0.08 if IS_CONTROL else 0.04}",
+    "peer_rtt_ms = 2": f"peer_rtt_ms = 2\ncpu_speed = {0.08 if IS_CONTROL else CPU_SPEED}",
 }
 
 scenario = (Path(__file__).resolve().parents[3] / "scenarios/failover-storm.toml").read_text()
