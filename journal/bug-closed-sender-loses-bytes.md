@@ -1,6 +1,6 @@
 # A sender that had closed lost its bytes in a long outage
 
-Found by an independent model tester: `streams-7`.
+Found by an independent model tester: `streams-7`, and after the first fix `reopen-2` and `reopen-5`.
 
 ## Symptom
 
@@ -19,14 +19,18 @@ at the sending gateway until the stream's window has room, so they cannot overru
 
 Reading 10 MiB at once was rejected: every hub failover and every stalled reader would fill the memory.
 
+Two mistakes of the first fix: a fast stream's window could take all 10 MiB, which left no room for a step (`reopen-5`), so
+windows now end at 8 MiB. And a new process sent the withheld bytes at once (`reopen-2`), so the handover now marks them.
+
 ## Cost
 
-An outage can take a quarter of the memory limit sooner than before, and stalled readers grow by 1.3 kB/s each until
+The smaller window lowers one stream's highest rate on a satellite by a fifth, by calculation. An outage can take a quarter of the memory limit sooner than before, and stalled readers grow by 1.3 kB/s each until
 their owner has a quarter of the limit left.
 
-No finite buffer covers a receiver that never reads: after 10 MiB, which takes about two hours, or when memory is short,
+No finite buffer covers a receiver that never reads: after 10 MiB, which takes 15 minutes to two hours, or when memory is short,
 the sender's host still gives up, as it does through a router. The receiver then gets a reset.
 
 ## Tests
 
-The case, now with 400 kB to 10 MB in both directions, and the two `blocked_writer_*` tests of the flow table.
+The case, now with 400 kB to 10 MB in both directions, `reopen-2`, and the flow table's tests that call
+`write_without_deliveries`. `reopen-5` takes seven minutes, so one of those replaces it.

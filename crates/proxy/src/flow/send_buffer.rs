@@ -44,6 +44,15 @@ impl SendBuffer {
         buffer
     }
 
+    /// Withholds the last `length` bytes again, if they are the last range of [`iter_unsent`](Self::iter_unsent).
+    pub(crate) fn restore_withheld(&mut self, length: usize) {
+        let range = self.end.saturating_sub(length as u64)..self.end;
+        if length > 0 && self.unsent.pop_back_if(|last| *last == range).is_some() {
+            self.unsent_length -= length;
+            self.withheld_length = length;
+        }
+    }
+
     /// The unsent ranges, and the withheld one.
     pub(crate) fn iter_unsent(&self) -> impl Iterator<Item = Range<u64>> {
         let withheld = self.end - self.withheld_length as u64..self.end;

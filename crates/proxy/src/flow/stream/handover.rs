@@ -15,6 +15,9 @@ pub(crate) struct StreamState {
     /// The parts of `unacknowledged` that the peer is not known to hold.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     unsent: Vec<Range<u64>>,
+    /// The length of the last of those, if it waits for room in the window.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    withheld_length: Option<usize>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_send_finished: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -43,6 +46,7 @@ impl Stream {
         StreamState {
             unacknowledged: Piece { offset: self.send.get_start(), bytes: unacknowledged.into() },
             unsent: self.send.iter_unsent().collect(),
+            withheld_length: Some(self.send.get_withheld_length()).filter(|&length| length > 0),
             is_send_finished: self.is_send_finished,
             is_finish_acknowledged: self.is_finish_acknowledged,
             readable: Piece { offset: self.get_consumed_offset(), bytes: readable.into() },
@@ -62,13 +66,12 @@ impl From<StreamState> for Stream {
         for Piece { offset, bytes } in state.out_of_order {
             held_length += reassembler.insert(offset, bytes, drop);
         }
+        let mut send =
+            SendBuffer::from_parts(unacknowledged.offset, &unacknowledged.bytes, state.unsent);
+        send.restore_withheld(state.withheld_length.unwrap_or(0));
         Self {
             expected_length: 0,
-            send: SendBuffer::from_parts(
-                unacknowledged.offset,
-                &unacknowledged.bytes,
-                state.unsent,
-            ),
+            send,
             is_send_finished: state.is_send_finished,
             is_finish_acknowledged: state.is_finish_acknowledged,
             is_scheduled: false,

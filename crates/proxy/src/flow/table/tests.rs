@@ -150,7 +150,7 @@ fn window_grows_only_with_deliveries() {
         pair.exchange();
         largest_delivery = pair.deliver(healthy).max(largest_delivery);
     }
-    assert_eq!((pair.deliver(stalled), largest_delivery), (320 << 10, 10 << 20));
+    assert_eq!((pair.deliver(stalled), largest_delivery), (320 << 10, 8 << 20));
 }
 
 #[test]
@@ -443,4 +443,34 @@ fn forwarded_abort_has_no_timeout() {
     fill_stream(&mut pair.tables[CONNECTOR], id);
     (0..9000).for_each(|_| pair.exchange());
     assert_eq!(pair.deliver(id), 6);
+}
+
+#[test]
+fn writer_with_the_largest_window_continues_while_its_reader_pauses() {
+    let mut pair = Pair::new();
+    pair.tables[SHOP].read_ahead = [100 << 20; 4];
+    let id = open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap();
+    for _ in 0..12 {
+        fill_stream(&mut pair.tables[SHOP], id);
+        pair.exchange();
+        pair.deliver(id);
+    }
+    pair.exchange();
+    assert!(write_without_deliveries(&mut pair, id) <= 100);
+}
+
+#[test]
+fn withheld_bytes_stay_withheld_in_a_new_process() {
+    let mut pair = Pair::new();
+    let id = open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap();
+    write_without_deliveries(&mut pair, id);
+    let length = pair.tables[SHOP].flows[&id].stream.send.get_length();
+    let state = pair.tables[SHOP].export_state();
+    pair.tables[SHOP] = FlowTable::new(Side::Shop);
+    pair.tables[SHOP].import_state(pair.now, state);
+    let deliveries = [(); 30].map(|()| {
+        pair.exchange();
+        pair.deliver(id)
+    });
+    assert_eq!((deliveries[0], deliveries.iter().sum()), (128 << 10, length));
 }

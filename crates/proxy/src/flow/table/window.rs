@@ -20,6 +20,8 @@ const INITIAL_SOCKET_BUFFER: usize = 128 << 10;
 const MAX_SOCKET_BUFFER: usize = 1 << 20;
 /// The window of a new stream. It exceeds the bytes after which a receiver reports at once.
 const INITIAL_WINDOW: usize = 320 << 10;
+/// The largest window. The rest of [`FLOW_WINDOW`] keeps a blocked writer alive for 15 minutes.
+const MAX_WINDOW: usize = 8 << 20;
 /// The window of a stream whose owner has no headroom.
 pub(super) const MIN_WINDOW: usize = 32 << 10;
 /// The window is `WINDOW_GAIN` times the bytes delivered in about the last `DELIVERY_AVERAGE_TIME`.
@@ -107,7 +109,7 @@ impl Window {
     }
 
     fn get_size(&self) -> usize {
-        let needed = ((WINDOW_GAIN * self.recent_bytes) as usize).max(INITIAL_WINDOW);
+        let needed = ((WINDOW_GAIN * self.recent_bytes) as usize).clamp(INITIAL_WINDOW, MAX_WINDOW);
         needed.min(self.limit).max(MIN_WINDOW)
     }
 
