@@ -284,6 +284,8 @@ pub enum Liveness {
 pub struct Reachability {
     /// Whether it reaches any hub.
     pub has_hub: bool,
+    /// By how much it must lower each metric to outrank what frozen connectors still publish.
+    pub min_undercut: u8,
     /// The other connectors that it reaches, directly or through a hub.
     pub connectors: std::collections::BTreeSet<GatewayId>,
 }

@@ -141,6 +141,8 @@ struct LegState {
     /// Whether no shop watches the connector through this leg, as its active or its standby hub.
     is_unused: bool,
     exit: exit::ExitDetector,
+    /// The depth of the latest `RouteUndercut` message, and when that arrived.
+    undercut: Option<(u8, Timestamp)>,
 }
 
 impl Hub {

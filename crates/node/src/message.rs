@@ -52,9 +52,10 @@ pub(crate) enum Message {
     },
     /// Connector to hub: asks for [`PoolMembers`](Self::PoolMembers).
     PoolQuery,
-    /// Hub to connector: some of the connector workers that it reaches, its newest policy, and a
-    /// bit for each of those workers that is too slow for calls.
-    PoolMembers(Vec<PoolMember>, PolicyVersion, u64),
+    /// Hub to connector: some of the connector workers that it reaches, its newest policy, a
+    /// bit for each of those workers that is too slow for calls, and the last
+    /// [`RouteUndercut`](Self::RouteUndercut) of each connector that has become silent.
+    PoolMembers(Vec<PoolMember>, PolicyVersion, u64, Vec<(GatewayId, u8)>),
     /// Connector to the connector that sends it packets: a reading of its clock, what has arrived,
     /// and the lowest and highest source port in use. A connector that answers no lookups has none.
     PoolClock { micros: u64, receipt: PoolReceipt, source_ports: Option<(u16, u16)> },
@@ -96,6 +97,8 @@ pub(crate) enum Message {
     CandidateDenial { shop: GatewayId, version: PolicyVersion },
     /// Connector to hub: what is full while the connector limits its traffic on this leg.
     LegOverload(Bottleneck),
+    /// Connector to hub, while it lowers its routes' metrics by up to `depth`.
+    RouteUndercut { depth: u8 },
 }
 
 /// A message between an operator and a shop, which the hub cannot read.

@@ -2,10 +2,10 @@
 
 mod slow_members;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use nestgate_wire::{DropCause, Timestamp};
+use nestgate_wire::{DropCause, GatewayId, Timestamp};
 
 use self::slow_members::SlowMembers;
 use super::Connector;
@@ -31,6 +31,8 @@ pub(super) struct PoolControl {
     answered_at: Option<Timestamp>,
     query_count: usize,
     slow_members: SlowMembers,
+    /// For each silent connector, by how much it had lowered its routes' metrics.
+    frozen_undercuts: BTreeMap<GatewayId, u8>,
     /// What is reachable, since when that has been so, and what the driver was last told.
     reachability: Reachability,
     changed_at: Option<Timestamp>,
@@ -51,7 +53,20 @@ impl Connector {
         control.slow_members.retain_connectors(|id| is_listed(id) && !restarted.contains(&id));
         let is_fast = |id: &_| !control.slow_members.is_slow(now, *id);
         let connectors = pool.iter_reachable().filter(is_fast).collect();
-        let reachability = Reachability { has_hub, connectors };
+        control.frozen_undercuts.retain(|&id, _| {
+            is_listed(id) && !pool.has_exited(id) && pool.iter_reachable().all(|it| it != id)
+        });
+        let min_undercut =
+            control.frozen_undercuts.values().max().map_or(0, |it| it.saturating_add(1));
+        let reachability = Reachability { has_hub, min_undercut, connectors };
+        let is_failed = |id: &_| *id != pool.get_id() && !reachability.connectors.contains(id);
+        let failed_count = pool.iter_connectors().filter(is_failed).count();
+        let depth = min_undercut.max(failed_count.try_into().unwrap_or(u8::MAX));
+        // The first worker's view decides the routes.
+        if depth > 0 && self.identity.worker_index == 0 {
+            let message = Message::RouteUndercut { depth };
+            self.hubs.send_message(&message, |_| true);
+        }
         let unreached = self.hubs.legs.iter().filter(|(_, leg)| !leg.dialer.is_working());
         for hub in BTreeSet::from_iter(unreached.map(|(_, leg)| leg.dialer.hub)) {
             let LocalIdentity { worker_index, run_id, .. } = self.identity;
@@ -124,7 +139,12 @@ impl Connector {
         self.download_policy(now, leg, &message);
         let Some(ownership) = &mut self.ownership else { return Ok(()) };
         match message {
-            Message::PoolMembers(members, newest_version, mut slow_bits) => {
+            Message::PoolMembers(members, newest_version, mut slow_bits, undercuts) => {
+                let own_id = ownership.pool.get_id();
+                for (connector, depth) in undercuts.into_iter().filter(|it| it.0 != own_id) {
+                    let known = ownership.control.frozen_undercuts.entry(connector).or_default();
+                    *known = depth.max(*known);
+                }
                 if Some(newest_version) > self.policy.get_version() {
                     ownership.pool.mark_outdated(now);
                 }
@@ -160,7 +180,7 @@ impl Connector {
     fn download_policy(&mut self, now: Timestamp, leg: usize, message: &Message) {
         let Some(tunnel) = &mut self.hubs.legs[leg].dialer.tunnel else { return };
         match message {
-            Message::PoolMembers(_, newest_version, _) => {
+            Message::PoolMembers(_, newest_version, ..) => {
                 self.policy.request_parts(now, &mut self.download, *newest_version, tunnel);
             }
             Message::PolicyPart { .. } => {

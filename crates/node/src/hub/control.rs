@@ -1,5 +1,7 @@
 //! The hub's answers to shops: connector states, policy versions and start-up confirmations.
 
+use std::time::Duration;
+
 use nestgate_tunnel::{MAX_NORMAL_PAUSE, Path};
 use nestgate_wire::{GatewayId, PolicyVersion, Timestamp};
 
@@ -15,6 +17,8 @@ use crate::{Event, StoreRequest, select_worker};
 pub(super) const ANNOUNCEMENT_COUNT: u8 = 2;
 /// The number of queries after which a restarted shop is invited to a previous session.
 const INVITATION_COUNT: u8 = 5;
+/// A connector that runs for this long without a `RouteUndercut` message has restored its metrics.
+const UNDERCUT_LIFETIME: Duration = Duration::from_secs(2);
 
 impl ShopState {
     /// The value of `previous_sessions` for the shop's next tunnel.
@@ -87,8 +91,10 @@ impl Hub {
             Message::LegOverload(cause) => {
                 leg.state.downstream_overload = Some((cause, now + OVERLOAD_REPORT_LIFETIME))
             }
+            Message::RouteUndercut { depth } => leg.state.undercut = Some((depth, now)),
             Message::PoolQuery => {
                 self.send_pool_members(index);
+                self.send_frozen_undercuts(index);
                 self.announce_exits(&self.connectors.table.list_indexes(), &[index]);
             }
             Message::PolicyRequest { .. } => {
@@ -130,8 +136,25 @@ impl Hub {
             let leg = self.connectors.table.schedule_peer(index);
             let slow_bits = part.iter().rfold(0, |bits, member| bits << 1 | u64::from(member.1));
             let members = part.iter().map(|member| member.0).collect();
-            Message::PoolMembers(members, self.policy.get_newest_version(), slow_bits)
+            Message::PoolMembers(members, self.policy.get_newest_version(), slow_bits, Vec::new())
                 .send(&mut leg.tunnel);
+        }
+    }
+
+    /// A frozen connector keeps the routes that it has published last, and the others must outrank them.
+    fn send_frozen_undercuts(&mut self, index: usize) {
+        let legs = &mut self.connectors.table;
+        let undercuts = legs.peers.iter().filter_map(|(_, leg)| {
+            let (depth, reported_at) = leg.state.undercut?;
+            let received_at = leg.tunnel.get_path(0)?.get_receive_time()?;
+            let is_frozen =
+                matches!(leg.state.state, ConnectorState::Silent | ConnectorState::Rejecting);
+            (is_frozen && received_at - reported_at < UNDERCUT_LIFETIME)
+                .then_some((leg.key.id, depth))
+        });
+        for part in undercuts.collect::<Vec<_>>().chunks(MAX_POOL_MEMBERS) {
+            Message::PoolMembers(Vec::new(), self.policy.get_newest_version(), 0, part.to_vec())
+                .send(&mut legs.schedule_peer(index).tunnel);
         }
     }
 
@@ -139,7 +162,7 @@ impl Hub {
     pub(super) fn announce_version_to_connectors(&mut self, version: PolicyVersion) {
         let legs = &mut self.connectors.table;
         for index in legs.list_indexes() {
-            Message::PoolMembers(Vec::new(), version, 0)
+            Message::PoolMembers(Vec::new(), version, 0, Vec::new())
                 .send(&mut legs.schedule_peer(index).tunnel);
         }
     }

@@ -68,7 +68,8 @@ fn compute_metric(preferred: &[GatewayId], reachability: Option<&Reachability>) 
     let live_count = preferred.iter().filter(|id| reachability.connectors.contains(id)).count();
     // A frozen connector keeps its routes, so the one that takes its position must undercut them.
     let failed_count = (preferred.len() - live_count) as u32;
-    STEP * (1 + live_count as u32) - failed_count.min(STEP - 1)
+    let undercut = failed_count.max(reachability.min_undercut.into());
+    STEP * (1 + live_count as u32) - undercut.min(STEP - 1)
 }
 
 #[cfg(test)]
@@ -80,7 +81,10 @@ mod tests {
         let ids = [1, 2, 3].map(GatewayId);
         let compute = |position: usize, frozen_count: usize| {
             let connectors = ids[frozen_count..].iter().copied().collect();
-            compute_metric(&ids[..position], Some(&Reachability { has_hub: true, connectors }))
+            compute_metric(
+                &ids[..position],
+                Some(&Reachability { has_hub: true, min_undercut: 0, connectors }),
+            )
         };
         assert_eq!([compute(0, 0), compute(1, 1), compute(2, 2)], [10, 9, 8]);
         assert_eq!([compute(2, 0), compute(2, 1)], [30, 19]);
