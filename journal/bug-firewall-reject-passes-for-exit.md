@@ -40,3 +40,10 @@ before it is replaced, shops learn of the exit only from the restart or after 30
 
 `pool-5` has one connector. `pool-3` has two, and hubs without a TCP listener. `connectors-5` shows that a kill is still
 recognized.
+
+## A regression
+
+A hub that had lost the connection to a reset kept waiting for its FIN, and never reported the exit (`reopen-4`, found by
+an independent model tester). A tunnel that works after the loss shows that the fault concerned only TCP, so the errors and
+the silence then decide again. The FIN of a connector that is killed during a partition still arrives only at its next
+retransmission, up to as long after the partition as that lasted.

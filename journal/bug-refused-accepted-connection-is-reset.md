@@ -21,8 +21,13 @@ limit of a SYN. It does so only with proof that the server has no byte:
   and control messages keep their order.
 - The connector is lost or replaced, and no byte has left the shop.
 
-A drain no longer treats accepted connections apart. A service's only connector, which has refused everything since the
-fix of `streams-10`, now serves all openings that have time to finish: streams until the last 20 s, calls until the end.
+A drain no longer treats accepted connections apart. Each opening says whether the shop has another working connector. If
+not, a draining connector serves it while it has time to finish: a stream until the last 20 s, a call until the end.
+
+The first version counted the policy's connectors instead. An independent model tester showed that this reset the payments
+of shops of the previous release, which cannot reopen (`reopen-1`), and that a pool's last running connector refused
+everything. An idle connector also exited before the openings of a shop on satellite had arrived (`reopen-3`), so a drain
+now lasts for at least 1.25 times its shops' longest RTT.
 
 ## What cannot be fixed
 
@@ -31,8 +36,7 @@ Holding the bytes until `Connected` would cost the round trip that `early_accept
 
 ## Cost
 
-A shop of an earlier release resets the accepted connections that a draining connector of a pool refuses, for one round
-trip. A connection with urgent data before the answer is not opened again.
+An idle connector's drain takes up to 2 s longer. A connection with urgent data before the answer is not opened again.
 
 ## Tests
 

@@ -275,6 +275,8 @@ pub enum Liveness {
     Unknown,
     /// It has opened one, and its kernel has not closed that.
     Running,
+    /// The last one has ended with a reset or a timeout.
+    Lost,
     /// Its kernel has closed the last one with a FIN.
     Ended,
 }

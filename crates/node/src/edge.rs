@@ -72,7 +72,7 @@ pub(crate) struct SessionTable<State> {
     pub(crate) peers: Slab<Peer<State>>,
     pub(crate) events: VecDeque<Event>,
     pub(crate) is_draining: bool,
-    /// During a drain, until when a service's only connector accepts streams. `None` once it accepts no
+    /// During a drain, until when a shop's last working connector accepts streams. `None` once it accepts no
     /// flow at all.
     late_openings_until: Option<Timestamp>,
     pub(crate) batch_time: Duration,

@@ -62,6 +62,9 @@ pub struct FlowOpening {
     /// The client of a static port forward. The tuple has an unspecified address for it.
     #[serde(default)]
     pub forward_client: Option<IpAddr>,
+    /// Whether the shop has another working connector on which it opens the flow after a refusal.
+    #[serde(default)]
+    pub has_alternative: bool,
 }
 
 impl FlowOpening {

@@ -135,6 +135,7 @@ fn make_opening(transport: Transport) -> FlowOpening {
         dscp: 0,
         opener_group: None,
         forward_client: None,
+        has_alternative: false,
     }
 }
 
@@ -495,6 +496,7 @@ fn new_process_confirms_the_datagrams_that_its_predecessor_delivered() {
         dscp: 0,
         opener_group: None,
         forward_client: None,
+        has_alternative: false,
     };
     let connector = &mut pair.sessions[CONNECTOR];
     let flow = connector.flows.open_flow(pair.now, opening, PROFILE).unwrap();

@@ -30,6 +30,11 @@ pub(crate) trait EdgeRole: Gateway {
     /// Returns the index of the session for a local application's new flow.
     fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal>;
 
+    /// Whether a new flow could use more than one far gateway.
+    fn has_alternative(&self, _key: &FlowKey) -> bool {
+        false
+    }
+
     /// Returns the index of the session for a local application's routed packet, and its flow.
     fn resolve_packet(
         &mut self,
@@ -54,7 +59,14 @@ impl From<DatagramRefusal> for Refusal {
 
 impl From<FlowRequest> for FlowOpening {
     fn from(FlowRequest { transport, tuple, dscp }: FlowRequest) -> Self {
-        Self { transport, tuple, dscp, opener_group: None, forward_client: None }
+        Self {
+            transport,
+            tuple,
+            dscp,
+            opener_group: None,
+            forward_client: None,
+            has_alternative: false,
+        }
     }
 }
 
@@ -93,6 +105,8 @@ fn open_flow(
     request: FlowRequest,
     opening: FlowOpening,
 ) -> Result<FlowHandle, Refusal> {
+    let has_alternative = role.has_alternative(&FlowKey::from_opening(&opening));
+    let opening = FlowOpening { has_alternative, ..opening };
     let index = select_session(role, now, request);
     let flow = index.and_then(|index| role.get_sessions_mut().open_flow(now, index, opening));
     if flow == Err(Refusal::Denied) {

@@ -48,12 +48,14 @@ pub(crate) fn detach_unsent_streams(role: &mut impl EdgeRole, now: Timestamp) {
 
 /// Gives each detached stream the session that a new flow would get, or closes it.
 pub(crate) fn reopen_streams(role: &mut impl EdgeRole, now: Timestamp) {
-    while let Some(stream) = role.get_sessions_mut().reopenings.detached.pop() {
+    while let Some(mut stream) = role.get_sessions_mut().reopenings.detached.pop() {
         let FlowRecord { flow, end, .. } = stream.record;
+        let key = FlowKey::from_opening(&stream.opening);
+        stream.opening.has_alternative = role.has_alternative(&key);
         let retry = role.get_sessions_mut().reopenings.retries.entry(flow).or_default();
         let is_open = matches!(end, Some(FlowEnd::Reset(reason)) if retry.record_reset(reason))
             && role
-                .find_session(now, &FlowKey::from_opening(&stream.opening))
+                .find_session(now, &key)
                 .is_ok_and(|index| role.get_sessions_mut().attach_stream(now, index, &stream));
         if !is_open {
             let sessions = role.get_sessions_mut();

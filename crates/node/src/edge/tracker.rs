@@ -209,6 +209,7 @@ mod tests {
             dscp: 0,
             opener_group: None,
             forward_client: None,
+            has_alternative: false,
         };
         TrackedFlow::new(used_at, GatewayId(1), &FlowKey::from_opening(&opening), true)
     }

@@ -1,6 +1,6 @@
 //! Tells a connector's exit from a firewall's `reject`. Both answer with ICMP port-unreachable errors.
 //!
-//! The FIN of the connector's liveness connection decides. If the connector has never opened one,
+//! The FIN of the connector's liveness connection decides. If the connector has none,
 //! only its silence confirms the errors: behind such a firewall it keeps sending, to this hub or to
 //! the other connectors.
 
@@ -23,6 +23,8 @@ pub(super) struct ExitDetector {
     /// When another connector last reported that this one runs.
     pub(super) alive_at: Timestamp,
     liveness: Liveness,
+    /// When `liveness` became [`Liveness::Lost`].
+    lost_at: Timestamp,
 }
 
 impl ExitDetector {
@@ -38,8 +40,10 @@ impl ExitDetector {
         let received_at =
             path.get_receive_time().unwrap_or_default().max(self.alive_at).max(rejected_at);
         let can_have_exited = match self.liveness {
+            // The fault that has ended the connection may be the one that causes the errors.
+            Liveness::Lost if path.get_progress_time() <= Some(self.lost_at) => false,
             // Once the connector has outlived the first error, a later pause is no exit either.
-            Liveness::Unknown => received_at - rejected_at < CONFIRMATION_TIME,
+            Liveness::Unknown | Liveness::Lost => received_at - rejected_at < CONFIRMATION_TIME,
             Liveness::Running => false,
             Liveness::Ended => true,
         };
@@ -59,10 +63,21 @@ impl ExitDetector {
 impl Hub {
     /// Calls `find_liveness` with the run identifier of each connector worker. After `None`, the
     /// previous state remains.
-    pub fn update_liveness(&mut self, mut find_liveness: impl FnMut(u64) -> Option<Liveness>) {
+    pub fn update_liveness(
+        &mut self,
+        now: Timestamp,
+        mut find_liveness: impl FnMut(u64) -> Option<Liveness>,
+    ) {
         for (_, leg) in &mut self.connectors.table.peers {
             let run_id = leg.tunnel.get_handshake_parameters().1.run_id;
-            leg.state.exit.liveness = find_liveness(run_id).unwrap_or(leg.state.exit.liveness);
+            let exit = &mut leg.state.exit;
+            match find_liveness(run_id) {
+                Some(Liveness::Lost) if exit.liveness == Liveness::Running => {
+                    (exit.liveness, exit.lost_at) = (Liveness::Lost, now);
+                }
+                None | Some(Liveness::Lost) => {}
+                Some(liveness) => exit.liveness = liveness,
+            }
         }
     }
 

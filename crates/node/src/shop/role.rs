@@ -33,6 +33,12 @@ impl EdgeRole for Shop {
             .ok_or(Refusal::Denied)
     }
 
+    fn has_alternative(&self, key: &FlowKey) -> bool {
+        let inputs = self.policy.get_policy().zip(self.profile.as_ref());
+        let decision = inputs.and_then(|(policy, profile)| key.decide(policy, profile, None, true));
+        decision.is_some_and(|decision| self.services.has_two_working(decision.service))
+    }
+
     fn resolve_packet(
         &mut self,
         now: Timestamp,

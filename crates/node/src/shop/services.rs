@@ -195,6 +195,10 @@ impl Services {
             .any(|pool| pool.avoided.is_some_and(|it| pool.connectors[it].0 == connector))
     }
 
+    pub(super) fn has_two_working(&self, service: usize) -> bool {
+        self.pools.get(service).is_some_and(|pool| pool.has_working && pool.overflow.is_some())
+    }
+
     pub(super) fn get_current(&self, service: usize) -> Option<GatewayId> {
         let pool = self.pools.get(service)?;
         pool.connectors.get(pool.current).map(|connector| connector.0)

@@ -71,7 +71,7 @@ fn connection_that_a_full_connector_refuses_continues_on_the_next() {
 fn connection_that_every_connector_refuses_is_reset() {
     let mut network = Network::new();
     let flow = open_upload(&mut network, POOL_SERVER);
-    CONNECTORS.into_iter().for_each(|connector| start_drain(&mut network, connector, 30));
+    CONNECTORS.into_iter().for_each(|connector| start_drain(&mut network, connector, 0));
     network.run_for(2.0);
     assert_eq!(network.flows[&(SHOP, flow)].end, Some(FlowEnd::Reset(ResetReason::Shutdown)));
     assert_eq!(network.flows.len(), 1);
@@ -113,6 +113,17 @@ fn connection_that_a_drain_cuts_short_is_not_repeated() {
     network.run_for(2.0);
     assert_eq!(network.flows[&(SHOP, flow)].end, Some(FlowEnd::Reset(ResetReason::Shutdown)));
     assert_eq!([first, next].map(|it| network.sum_flows(it, |_| 1)), [1, 0]);
+}
+
+#[test]
+fn last_working_connector_of_a_pool_serves_a_connection_in_its_drain() {
+    let ([first, next], mut network) = (find_connector_order(), Network::new());
+    network.exited_connector = Some(first);
+    network.run_for(3.0);
+    start_drain(&mut network, next, 30);
+    let flow = open_upload(&mut network, POOL_SERVER);
+    network.run_for(3.0);
+    assert_carried(&network, flow, [first, next]);
 }
 
 #[test]

@@ -11,6 +11,7 @@ use nestgate_control::tcp_fallback::LIVENESS_KEEPALIVE;
 use nestgate_node::{Hub, Liveness};
 use socket2::Socket;
 
+use crate::clock::get_time;
 use crate::tunnel_socket::tls::limits::Permit;
 use crate::worker::{Command, WorkerHandle};
 
@@ -33,8 +34,8 @@ struct LivenessConnection {
 /// The listener's limits bound their number.
 pub(super) struct LivenessConnections {
     connections: HashMap<Token, LivenessConnection>,
-    /// The runs whose FIN has arrived since the latest report.
-    ended_run_ids: Vec<u64>,
+    /// The runs whose connections have ended since the latest report, and how.
+    closed_runs: HashMap<u64, Liveness>,
     has_changed: bool,
     reported_at: Instant,
 }
@@ -43,7 +44,7 @@ impl LivenessConnections {
     pub(super) fn new() -> Self {
         Self {
             connections: HashMap::new(),
-            ended_run_ids: Vec::new(),
+            closed_runs: HashMap::new(),
             has_changed: false,
             reported_at: Instant::now(),
         }
@@ -70,12 +71,12 @@ impl LivenessConnections {
         let Some(connection) = self.connections.get(&token) else { return };
         match (&connection.socket).read(&mut [0]) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return,
-            Ok(0) => {
-                self.ended_run_ids.push(connection.run_id);
-                self.has_changed = true;
+            Ok(0) => _ = self.closed_runs.insert(connection.run_id, Liveness::Ended),
+            Ok(_) | Err(_) => {
+                _ = self.closed_runs.entry(connection.run_id).or_insert(Liveness::Lost)
             }
-            Ok(_) | Err(_) => {}
         }
+        self.has_changed = true;
         self.connections.remove(&token);
     }
 
@@ -87,8 +88,9 @@ impl LivenessConnections {
         }
         let now = Instant::now();
         (self.has_changed, self.reported_at) = (false, now);
-        let ended = self.ended_run_ids.drain(..);
-        let mut runs: HashMap<_, _> = ended.map(|id| (id, (Liveness::Ended, Vec::new()))).collect();
+        let closed = self.closed_runs.drain();
+        let mut runs: HashMap<_, _> =
+            closed.map(|(id, liveness)| (id, (liveness, Vec::new()))).collect();
         self.connections.retain(|_, connection| {
             if connection.is_known.swap(false, Ordering::Relaxed) {
                 connection.known_at = now;
@@ -104,7 +106,7 @@ impl LivenessConnections {
             let runs = runs.clone();
             worker.send_command(Command::Call(Box::new(move |gateway| {
                 let Some(hub) = gateway.downcast_mut::<Hub>() else { return };
-                hub.update_liveness(|run_id| {
+                hub.update_liveness(get_time(), |run_id| {
                     let (liveness, flags) = runs.get(&run_id)?;
                     flags.iter().for_each(|is_known| is_known.store(true, Ordering::Relaxed));
                     Some(*liveness)

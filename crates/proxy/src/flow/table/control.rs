@@ -167,6 +167,7 @@ mod tests {
             dscp: 0,
             opener_group: None,
             forward_client: None,
+            has_alternative: false,
         };
         table.handle_control_message(now, ControlMessage::Open(flow, opening)).unwrap();
         let header =

@@ -85,6 +85,7 @@ fn request_stream(table: &mut FlowTable, device: u8, class: Class) -> Result<Flo
         dscp: 0,
         opener_group: None,
         forward_client: None,
+        has_alternative: false,
     };
     table.open_flow(table.advanced_at, opening, create_profile(class))
 }
@@ -259,6 +260,7 @@ fn receive_opening(table: &mut FlowTable, id: FlowId) {
         dscp: 0,
         opener_group: None,
         forward_client: None,
+        has_alternative: false,
     };
     let mut bytes = Vec::new();
     nestgate_wire::encode_record(&ControlMessage::Open(id, opening), &mut bytes);
