@@ -14,13 +14,14 @@ required `usable` for datagrams and routed packets too.
 
 ## Fix
 
-The scheduler applies `usable` only to streams. Datagrams and routed packets leave on the pinned path.
+The scheduler applies `usable` only to streams. Datagrams leave on the pinned path. Routed packets did so too at
+first, which used the data plan beside a working satellite; they now take a path of the streams.
 
 ## Cost
 
-A class has one pinned path. While real-time video uses the metered uplink, the other datagrams and routed packets of
+A class has one pinned path. While real-time video uses the metered uplink, the UDP forwards of
 the video class use its data plan too.
 
 ## Tests
 
-`pinned_path_without_streams_carries_datagrams_and_routed_packets` in `crates/proxy/tests/session.rs`, and the scripts.
+`pinned_path_without_streams_carries_datagrams_and_no_routed_packets` in `crates/proxy/tests/session.rs`, and the scripts.

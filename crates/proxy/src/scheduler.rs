@@ -225,17 +225,24 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         }
     }
 
-    /// Whether the streams of `class` may use `path`. Other packets only need it to be pinned.
+    /// Whether the streams of `class` may use `path`. Other packets have one path each.
     fn can_use(&self, path: usize, class: Class) -> bool {
         self.routes.usable[class as usize][path]
             && self.subflows.is_usable(SubflowIndex::new(path, class))
     }
 
     fn has_work(&mut self, path: usize, class: Class) -> bool {
-        let has_packets = self.routes.pinned[class as usize] == Some(path)
-            && (self.datagrams.has_queued(class) || !self.routed[class as usize].is_empty());
+        let has_packets = self.has_datagrams(path, class) || self.has_routed_packets(path, class);
         (has_packets && self.subflows.is_usable(SubflowIndex::new(path, class)))
             || self.has_sendable_flow(path, class)
+    }
+
+    fn has_datagrams(&self, path: usize, class: Class) -> bool {
+        self.routes.pinned[class as usize] == Some(path) && self.datagrams.has_queued(class)
+    }
+
+    fn has_routed_packets(&self, path: usize, class: Class) -> bool {
+        !self.routed[class as usize].is_empty() && self.routes.get_routed_path(class) == Some(path)
     }
 
     fn has_sendable_flow(&mut self, path: usize, class: Class) -> bool {
@@ -255,10 +262,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// Returns `None` if it is the turn of the streams.
     fn send_unreliable(&mut self, path: usize, class: Class, burst: usize) -> Option<usize> {
         if self.routes.pinned[class as usize] != Some(path) {
-            return None;
+            return self.send_routed(path, class, burst);
         }
         let is_contended = self.datagrams.has_queued(class)
-            && (!self.routed[class as usize].is_empty() || self.has_stream_data(path, class));
+            && (self.has_routed_packets(path, class) || self.has_stream_data(path, class));
         let turn_bytes = burst * self.get_packet_size(path);
         let guard = &mut self.paths[path].starvation_guards[class as usize];
         if !is_contended {
@@ -296,7 +303,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
     /// Sends up to `burst` routed packets of `class` if it is their turn, and returns their bytes.
     fn send_routed(&mut self, path: usize, class: Class, burst: usize) -> Option<usize> {
-        if self.routed[class as usize].is_empty() {
+        if !self.has_routed_packets(path, class) {
             return None;
         }
         let has_stream_data = self.has_stream_data(path, class);

@@ -376,7 +376,7 @@ impl Session {
         packet: &[u8],
     ) -> Result<(), DatagramRefusal> {
         self.record_payload(now);
-        let path = self.routes.pinned[class as usize].ok_or(DatagramRefusal::NoPath)?;
+        let path = self.routes.get_routed_path(class).ok_or(DatagramRefusal::NoPath)?;
         if packet.len() > crate::ROUTED_MTU / 2 {
             self.routed_until[path] = now + ROUTED_HOLD;
         }
@@ -510,9 +510,10 @@ impl Session {
         }
     }
 
-    /// Gives the path of the datagrams and routed packets of `class` a turn of the scheduler.
+    /// Gives the paths of the datagrams and routed packets of `class` a turn of the scheduler.
     fn wake_pinned_path(&mut self, class: Class) {
-        if let Some(path) = self.adjusted_routes.pinned[class as usize] {
+        let routes = &self.adjusted_routes;
+        for path in routes.pinned[class as usize].into_iter().chain(routes.get_routed_path(class)) {
             self.subflows.idle_until[path] = Timestamp::ZERO;
         }
     }

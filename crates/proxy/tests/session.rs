@@ -435,7 +435,7 @@ fn rate_limited_stream_completes_on_a_slower_pinned_path() {
 }
 
 #[test]
-fn pinned_path_without_streams_carries_datagrams_and_routed_packets() {
+fn pinned_path_without_streams_carries_datagrams_and_no_routed_packets() {
     for is_routed in [false, true] {
         let mut pair = Pair::new();
         let mut routes = *pair.sessions[SHOP].get_routes();
@@ -444,7 +444,7 @@ fn pinned_path_without_streams_carries_datagrams_and_routed_packets() {
         let flow = pair.open_flow(SHOP, Transport::Udp, Class::Video);
         pair.run_for(100, |_, _| false);
         pair.start_transfer(SHOP, Class::Video, 50_000);
-        let pinned_packet_count = Cell::new(0);
+        let (pinned_packet_count, routed_packet_count) = (Cell::new(0), Cell::new(0));
         for _ in 0..20 {
             let shop = &mut pair.sessions[SHOP];
             if is_routed {
@@ -458,10 +458,15 @@ fn pinned_path_without_streams_carries_datagrams_and_routed_packets() {
                 if is_pinned_video && packet.payload.len() > 500 {
                     pinned_packet_count.set(pinned_packet_count.get() + 1);
                 }
+                let is_other_video = (sender, packet.path, packet.class) == (SHOP, 1, Class::Video);
+                if is_other_video && (500..600).contains(&packet.payload.len()) {
+                    routed_packet_count.set(routed_packet_count.get() + 1);
+                }
                 false
             });
         }
-        assert_eq!(pinned_packet_count.get(), 20, "is_routed {is_routed}");
+        let expected_counts = if is_routed { (0, 20) } else { (20, 0) };
+        assert_eq!((pinned_packet_count.get(), routed_packet_count.get()), expected_counts);
         assert_eq!(pair.read_lengths[CONNECTOR], 50_000);
     }
 }
@@ -566,5 +571,25 @@ fn first_keyframe_is_delivered_unless_a_call_needs_the_path() {
         pair.sessions[sender].add_counters(&mut counters);
         let delivered_count = counters[Class::Video as usize].datagrams_delivered;
         assert_eq!(delivered_count == 100, !has_call, "sender {sender}: {delivered_count}");
+    }
+}
+
+#[test]
+fn small_transfer_avoids_a_faster_path_that_is_less_preferred() {
+    for is_less_preferred in [false, true] {
+        let mut pair = Pair::new();
+        let mut routes = Routes { pinned: [Some(1); 4], ..*pair.sessions[SHOP].get_routes() };
+        routes.less_preferred[Class::Bulk as usize][0] = is_less_preferred;
+        pair.sessions[SHOP].set_routes(routes);
+        pair.start_transfer(SHOP, Class::Bulk, 1000);
+        let uses_faster_path = Cell::new(false);
+        pair.run_for(500, |sender, packet| {
+            if (sender, packet.path, packet.class) == (SHOP, 0, Class::Bulk) {
+                uses_faster_path.set(uses_faster_path.get() || packet.payload.len() > 900);
+            }
+            false
+        });
+        assert_eq!(pair.read_lengths[CONNECTOR], 1000);
+        assert_eq!(uses_faster_path.get(), !is_less_preferred);
     }
 }

@@ -381,17 +381,18 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         for other in (0..MAX_PATHS).filter(|&other| other != path && self.can_use(other, class)) {
             let sender = &self.paths[other];
             let lead_time = delay - sender.controller.get_forward_delay();
-            if lead_time > 0.0 {
+            let less_preferred = self.routes.less_preferred[class as usize];
+            if (less_preferred[other], 0.0) < (less_preferred[path], lead_time) {
                 let rate = sender.shares.get_class_rate(class, sender.controller.get_estimate());
                 faster.rate += rate;
-                faster.lead_bytes += rate * lead_time;
+                faster.lead_bytes += rate * lead_time.max(0.0);
             }
         }
         faster
     }
 }
 
-/// What the paths with less delay than a given one carry of a class.
+/// What the paths before a given one carry of a class: the more preferred, and those with less delay.
 struct FasterPaths {
     /// Bytes per second.
     rate: f64,

@@ -40,7 +40,7 @@ impl Session {
     pub(super) fn expire_routed_packets(&mut self, now: Timestamp) {
         self.report_unconfirmed_packets(now);
         for class in Class::ALL {
-            let has_path = self.adjusted_routes.pinned[class as usize].is_some_and(|path| {
+            let has_path = self.adjusted_routes.get_routed_path(class).is_some_and(|path| {
                 let signal = self.get_signal(path);
                 let has_subflow = self.subflows.is_usable(SubflowIndex::new(path, class));
                 signal.is_up() && !signal.is_suspect && has_subflow
