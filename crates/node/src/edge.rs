@@ -93,6 +93,8 @@ pub(crate) struct SessionTable<State> {
     policy: Option<Arc<Policy>>,
     /// The peers with traffic that the candidate of `policy` stops. Each has had a session under it.
     denied_peers: FxHashSet<GatewayId>,
+    /// The kinds of a shop's uplinks under that candidate and under its stable text. A connector has none.
+    pub(crate) staged_link_kinds: [Vec<nestgate_wire::LinkKind>; 2],
     indexes: FxHashMap<GatewayId, usize>,
     flows: FxHashMap<FlowHandle, (usize, FlowId)>,
     next_handle: u64,
@@ -128,6 +130,7 @@ impl<State> SessionTable<State> {
             credentials: Arc::new(Credentials::new(side, key)),
             policy: None,
             denied_peers: FxHashSet::default(),
+            staged_link_kinds: Default::default(),
             indexes: FxHashMap::default(),
             flows: FxHashMap::default(),
             next_handle: 1,

@@ -22,6 +22,7 @@ use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::cluster::*;
 use crate::network::*;
+use crate::pauses::run_probe;
 
 const DEFAULT_SEQUENCE_COUNT: u64 = 200;
 const MAX_STEP_COUNT: usize = 14;
@@ -70,6 +71,17 @@ trait Conversation {
     fn apply_step(&mut self, step: &Self::Step) -> Vec<String>;
 
     fn observe_state(&mut self) -> Self::State;
+
+    /// Whether datagrams that expire during a pause can lead to `_actual` instead of `_expected`.
+    fn can_result_from_expiry(_expected: &Self::State, _actual: &Self::State) -> bool {
+        false
+    }
+}
+
+/// The first step of a replay whose effects differ from the routers'.
+struct Difference {
+    description: String,
+    can_result_from_expiry: bool,
 }
 
 /// A step, the results of its calls, and the state after it.
@@ -210,7 +222,12 @@ fn compare_conversations<C: Conversation>(
     create_conversation: impl Fn(usize) -> C,
 ) -> Result<(), String> {
     let trace = record_trace(create_conversation(0), rng.clone(), QUIET_TIME);
-    let replay = |trace: &Trace<C>| replay_trace(create_conversation(1), trace);
+    let replay = |trace: &Trace<C>| {
+        run_probe(|| match replay_trace(create_conversation(1), trace) {
+            Err(Difference { description, can_result_from_expiry: true }) => Err(description),
+            result => Ok(result.map_err(|difference| difference.description)),
+        })?
+    };
     replay(&trace).or_else(|description| {
         // nestgate gets a second attempt only if the routers' first trace was incomplete.
         let slow_trace = record_trace(create_conversation(0), rng.clone(), LONG_QUIET_TIME);
@@ -239,18 +256,25 @@ fn record_trace<C: Conversation>(
     trace
 }
 
-fn replay_trace<C: Conversation>(mut conversation: C, trace: &Trace<C>) -> Result<(), String> {
+fn replay_trace<C: Conversation>(mut conversation: C, trace: &Trace<C>) -> Result<(), Difference> {
     let mut history = String::new();
     for (index, (step, expected_results, expected_state)) in trace.iter().enumerate() {
         writeln!(history, "  {step:?}").unwrap();
         let results = conversation.apply_step(step);
-        check_equal(&history, expected_results, &results)?;
+        let build_difference = |description, state: &C::State| Difference {
+            description,
+            can_result_from_expiry: C::can_result_from_expiry(expected_state, state),
+        };
+        check_equal(&history, expected_results, &results)
+            .map_err(|description| build_difference(description, &conversation.observe_state()))?;
         let deadline = Instant::now() + EFFECT_TIMEOUT;
         while conversation.observe_state() != *expected_state && Instant::now() < deadline {
             thread::sleep(Duration::from_millis(2));
         }
         thread::sleep(if index + 1 == trace.len() { LONG_QUIET_TIME } else { QUIET_TIME });
-        check_equal(&history, expected_state, &conversation.observe_state())?;
+        let state = conversation.observe_state();
+        check_equal(&history, expected_state, &state)
+            .map_err(|description| build_difference(description, &state))?;
     }
     Ok(())
 }

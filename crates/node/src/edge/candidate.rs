@@ -2,7 +2,7 @@
 //! push is rolled back.
 
 use nestgate_policy::Policy;
-use nestgate_wire::{GatewayId, PolicyVersion};
+use nestgate_wire::{GatewayId, LinkKind, PolicyVersion};
 
 use super::SessionTable;
 use crate::authorization::FlowKey;
@@ -13,18 +13,17 @@ impl<State> SessionTable<State> {
         let Some(candidate) = self.select_policy(self.get_shop_id(index)) else { return };
         let Some(stable) = candidate.get_stable() else { return };
         let peer = &self.peers[index];
-        let is_carried = |policy: &Policy| {
+        let is_carried = |policy: &Policy, kinds: &[LinkKind]| {
             let decision =
                 key.decide(policy, &peer.shop, self.roster.as_deref(), self.is_from_shop(is_local));
             decision.is_some_and(|decision| {
-                // A connector knows no uplink of a shop that has no session.
-                let mut kinds = peer.uplinks.iter().flatten().map(|uplink| uplink.kind).peekable();
                 let get_preference =
-                    |kind| policy.get_link_preference(&peer.shop.group, decision.class, kind);
-                kinds.peek().is_none() || kinds.any(|kind| get_preference(kind).is_some())
+                    |&kind| policy.get_link_preference(&peer.shop.group, decision.class, kind);
+                kinds.is_empty() || kinds.iter().any(|kind| get_preference(kind).is_some())
             })
         };
-        if !is_carried(candidate) && is_carried(stable) {
+        let [candidate_kinds, stable_kinds] = &self.staged_link_kinds;
+        if !is_carried(candidate, candidate_kinds) && is_carried(stable, stable_kinds) {
             self.denied_peers.insert(peer.id);
         }
     }

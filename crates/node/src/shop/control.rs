@@ -228,6 +228,11 @@ impl Shop {
         let connected: Vec<_> = self.sessions.peers.iter().map(|(_, peer)| peer.id).collect();
         self.services.set_policy(self.id, policy, &profile.group, &connected);
         self.sessions.peers.iter_mut().for_each(|(_, peer)| peer.shop.clone_from(profile));
+        self.sessions.staged_link_kinds =
+            [policy, policy.get_stable().unwrap_or(policy)].map(|text| {
+                let overrides = text.select_uplink_entries(self.policy.get_name(), &profile.group);
+                self.uplink_plan.list_link_kinds(&overrides)
+            });
         self.sessions.set_policy(now, policy.clone());
         self.policy.announce_policy(Some(&profile.group), &mut self.sessions.events);
         self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);

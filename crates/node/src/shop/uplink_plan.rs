@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use nestgate_policy::{UplinkConfig, UplinkOverrides, validate_uplinks};
-use nestgate_wire::{MAX_PATHS, Timestamp};
+use nestgate_wire::{LinkKind, MAX_PATHS, Timestamp};
 
 use crate::{StoredUplinks, UplinkChange, UplinkSettings};
 
@@ -137,6 +137,11 @@ impl UplinkPlan {
             self.phase,
             Phase::Probation { .. } | Phase::Waiting { working_since: Some(_), .. }
         )
+    }
+
+    /// The kinds of the uplinks that `overrides` would give the shop.
+    pub(super) fn list_link_kinds(&self, overrides: &UplinkOverrides) -> Vec<LinkKind> {
+        overrides.resolve_uplinks(&self.configured).iter().map(|uplink| uplink.kind).collect()
     }
 
     /// Takes what a policy that has come into force says, and the shop's own prefixes. Returns

@@ -233,6 +233,16 @@ impl Conversation for Exchange<'_> {
         }
         self.observations.clone()
     }
+
+    /// Datagrams may be missing or refused, but none may be changed, duplicated or reordered.
+    fn can_result_from_expiry(expected: &Self::State, actual: &Self::State) -> bool {
+        expected.iter().zip(actual).all(|(expected, actual)| {
+            let mut remaining = expected.iter();
+            let mut datagrams =
+                actual.iter().filter(|it| matches!(it, Observation::Datagram { .. }));
+            datagrams.all(|datagram| remaining.any(|it| it == datagram))
+        })
+    }
 }
 
 fn draw_options(rng: &mut Rng, index: usize, port: u16) -> Options {
