@@ -22,8 +22,8 @@ send that could time out. It now gives up a handshake after 5 s.
 At first every early failure counted, and a tester's flapping link (`lockout-2`) ended on 196 bytes. A failure now counts
 only if the connection's largest write is unacknowledged, or the hub has given up before a full segment arrived.
 
-A hub's crashes still counted (`admin-5`). Giving up now takes a connection of at least 3 s that is in its TLS handshake, or
-whose reset answers a write.
+A hub's crashes still counted (`admin-5`). Giving up now takes 3 s without data, on a connection that is in its TLS
+handshake or whose reset answers a write.
 
 ## Cost
 

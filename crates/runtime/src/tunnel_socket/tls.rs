@@ -355,14 +355,18 @@ impl TlsChannels {
         let channel = &mut self.channels[index];
         debug!(peer = %channel.address.remote.ip(), ?priority, %error, "a TLS connection has ended");
         // The end of the urgent connection causes a write on the other, which can cross its reset.
-        let follows_urgent = channel.slots[Priority::Urgent as usize].connection.is_none();
+        let urgent = channel.slots[Priority::Urgent as usize].connection.as_ref();
+        let follows_urgent =
+            priority == Priority::Elastic && urgent.is_none_or(|it| it.is_handshaking());
         let slot = &mut channel.slots[priority as usize];
         if let Some((connection, (dialled_at, size))) = slot.connection.take().zip(slot.latest_dial)
         {
             let has_timed_out = error.raw_os_error() == Some(libc::ETIMEDOUT);
+            let info = get_tcp_info(&connection.socket);
             let next = size.select_next(&Failure {
                 lifetime: get_time() - dialled_at,
-                acknowledged_bytes: get_tcp_info(&connection.socket).tcpi_bytes_acked,
+                silence: Duration::from_millis(info.tcpi_last_data_recv.into()),
+                acknowledged_bytes: info.tcpi_bytes_acked,
                 has_hub_given_up: !has_timed_out && !follows_urgent,
                 is_handshaking: connection.is_handshaking(),
                 segments: connection.segments,

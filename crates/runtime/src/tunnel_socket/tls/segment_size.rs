@@ -10,7 +10,7 @@ use std::time::Duration;
 const SEGMENT_SIZES: [u32; 3] = [1220, 536, 196];
 /// A connection that was open for less than this may have failed for its segment size.
 const MAX_BLOCKED_LIFETIME: Duration = Duration::from_secs(10);
-/// A hub gives up on a blocked segment after 4 s or more.
+/// A hub gives up on a blocked segment after 4 s or more, in which no later one can be read.
 const MIN_HUB_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// An index in `SEGMENT_SIZES`.
@@ -38,7 +38,7 @@ impl SegmentSize {
         // After the handshake, a hub gives up silently, and resets the connection only when the shop
         // writes. A process that exits, or is at its limits, ends it unasked.
         let has_hub_given_up = failure.has_hub_given_up
-            && failure.lifetime >= MIN_HUB_TIMEOUT
+            && failure.silence >= MIN_HUB_TIMEOUT
             && (failure.is_handshaking || failure.acknowledged_bytes <= written_bytes);
         let is_blocked = smaller.is_some_and(|&smaller| {
             // An outage leaves the largest segment acknowledged, and ends in a timeout at the shop.
@@ -78,6 +78,8 @@ impl SegmentRecord {
 pub(super) struct Failure {
     /// The time since its SYN.
     pub(super) lifetime: Duration,
+    /// The time since it last received bytes in order.
+    pub(super) silence: Duration,
     /// The SYN counts as one.
     pub(super) acknowledged_bytes: u64,
     /// Whether the hub has reset it, or has not completed the TLS handshake.
@@ -113,6 +115,7 @@ mod tests {
             let lifetime = Duration::from_secs(seconds);
             let failure = Failure {
                 lifetime,
+                silence: lifetime,
                 acknowledged_bytes,
                 has_hub_given_up,
                 is_handshaking: false,
