@@ -14,7 +14,11 @@ took several periods. Bulk gets a turn 0.5 s after its last one, which had passe
 ## Fix
 
 That rule applies only once per turn of video. A packet takes at most 0.25 s at the rate that the backlog has really had.
-The case has 1.8 s for video and 1.2 s for bulk.
+In two runs of the case, video had 1.8 and 3.6 s, and bulk 1.2 and 1.8 s.
+
+## Open
+
+The 3.6 s, on two cores of a busy host, exceed the limit, so the case stays marked as open. That stall was not traced.
 
 ## Tests
 

@@ -10,7 +10,12 @@ a stalled subflow: 2.5 s in all.
 ## Fix
 
 A chunk of payments, voice or control is sent again once its class has left the path, and it has had no receipt for two RTTs
-and 150 ms. The case has 0.8 s.
+and 150 ms. Payments have 0.8 to 0.95 s in the case.
+
+## Open
+
+Bulk stalled for 1.2 s in two of five runs, and for 0.5 to 0.6 s in the others. The case allows 1 s, so it stays marked as open.
+That stall was not traced.
 
 ## Tests
 

@@ -22,6 +22,8 @@ const UNUSED_STANDBY_KEEPALIVE: Duration = Duration::from_secs(300);
 /// may stall, less that recovery: a fixed time and a number of base RTTs.
 const MAX_STALL: Duration = Duration::from_secs(3);
 const RECOVERY_TIME: Duration = Duration::from_millis(600);
+/// On TCP, the recovery also needs new connections, and sometimes a second attempt.
+const TCP_RECOVERY_TIME: Duration = Duration::from_millis(1300);
 const RECOVERY_RTTS: u32 = 7;
 /// Toward its standby, it only keeps the NAT mapping, which lasts 20 s or more.
 const QUIET_STANDBY_KEEPALIVE: Duration = Duration::from_secs(18);
@@ -106,13 +108,13 @@ impl Schedule {
             path.set_keepalive(match is_active {
                 // Payments depend on it as on an only uplink, and other traffic may wait for its
                 // return. Otherwise a dependent class needs only the NAT mapping.
-                true if is_unused && is_awaited => compute_quiet_keepalive(path.get_base_rtt()),
+                true if is_unused && is_awaited => compute_quiet_keepalive(path),
                 _ if is_unused && self.dependent_classes[index].is_some() => {
                     QUIET_STANDBY_KEEPALIVE
                 }
                 true if is_unused => UNUSED_ACTIVE_KEEPALIVE,
                 false if is_unused => UNUSED_STANDBY_KEEPALIVE,
-                true if is_quiet => compute_quiet_keepalive(path.get_base_rtt()),
+                true if is_quiet => compute_quiet_keepalive(path),
                 false if is_quiet => QUIET_STANDBY_KEEPALIVE,
                 true if is_control && self.activity == Activity::Busy => CONTROL_PATH_KEEPALIVE,
                 false if control.is_some() => STANDBY_KEEPALIVE,
@@ -145,8 +147,9 @@ impl Schedule {
     }
 }
 
-fn compute_quiet_keepalive(base_rtt: Duration) -> Duration {
-    MAX_STALL.saturating_sub(RECOVERY_TIME + RECOVERY_RTTS * base_rtt).max(ACTIVE_KEEPALIVE)
+fn compute_quiet_keepalive(path: &Path) -> Duration {
+    let time = if path.get_address().is_tcp() { TCP_RECOVERY_TIME } else { RECOVERY_TIME };
+    MAX_STALL.saturating_sub(time + RECOVERY_RTTS * path.get_base_rtt()).max(ACTIVE_KEEPALIVE)
 }
 
 fn is_control_path_metered(tunnel: &Tunnel) -> Option<bool> {
