@@ -18,7 +18,7 @@ Only revoked keys were merged between two branches, because nothing said which b
 Each commit signs a log with the sequence number of each shop's last change, in runs of adjacent shops. A change in any
 authentic inventory that is later than the current one's is lost, so no common ancestor is needed, and a hub that
 replays an old inventory changes nothing. Clients apply lost changes, keep them on their disks and publish their branch.
-The next commit signs them. A shop's listing and its enrollment have separate logs, or signing an enrollment in would
+The next commit signs them. A shop's listing, identity and token have separate logs, or signing an enrollment in would
 override a lost change of group.
 
 An operator without a copy starts from the gateways' one. A gateway without a copy still waits for the repair, because any
@@ -34,7 +34,7 @@ hub can write an old inventory there.
 
 ## Cost
 
-Up to 20 kB more in each commit, after the signature, where earlier releases ignore it. Their commits drop the log, so
+Up to 30 kB more in each commit, after the signature, where earlier releases ignore it. Their commits drop the log, so
 earlier changes are then not merged. A merged change that would make the inventory invalid is logged and dropped.
 
 ## Tests

@@ -44,10 +44,13 @@ impl Store {
         let Some(verified) = self.load_known_inventory(&mut self.lock_cache()) else {
             return Ok(());
         };
+        let lost_branches =
+            Vec::from_iter(verified.lost_branches.iter().map(|it| (it, &it.change_log)));
         let bytes = [
             encode_record(&*verified)?,
             encode_record(&verified.lost_revocations)?,
             encode_record(&(&verified.change_log, &verified.lost_shops))?,
+            encode_record(&lost_branches)?,
         ]
         .concat();
         if fs::read(path).is_ok_and(|saved| saved == bytes) {
@@ -98,7 +101,13 @@ fn load_inventory_copy(path: &Path, policy_key: VerifyingKey) -> Option<Arc<Veri
     let bytes = fs::read(path).ok()?;
     let (mut copy, rest) = split_record::<VerifiedInventory>(&bytes).ok()?;
     let (lost_revocations, rest) = split_record(rest).unwrap_or_default();
-    let (change_log, lost_shops) = decode_record(rest).unwrap_or_default();
+    let ((change_log, lost_shops), rest) = split_record(rest).unwrap_or_default();
+    let lost_branches: Vec<(VerifiedInventory, _)> = decode_record(rest).unwrap_or_default();
+    copy.lost_branches = lost_branches
+        .into_iter()
+        .filter(|(branch, _)| branch.is_signed_by(policy_key))
+        .map(|(branch, log)| branch.with_change_log(log, policy_key))
+        .collect();
     (copy.lost_revocations, copy.lost_shops) = (lost_revocations, lost_shops);
     copy.is_signed_by(policy_key).then(|| Arc::new(copy.with_change_log(change_log, policy_key)))
 }

@@ -2,6 +2,8 @@
 //!
 //! The two branches of the inventory then have no order. So each commit also signs when each shop last
 //! changed, and a client that sees both branches keeps the later change. The next commit signs the result.
+//! A change keeps its sequence number when a later commit signs it. An enrollment has the number after
+//! that of its token, as the operator does not know its time.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -12,7 +14,9 @@ use tracing::warn;
 use super::signed_inventory::InventorySignature;
 use super::{Identity, Inventory, InventoryShop, encode_record};
 
-const LOG_LABEL: &[u8] = b"nestgate inventory changes v1";
+const LOG_LABEL: &[u8] = b"nestgate inventory changes v2";
+/// The least difference between the sequence numbers of two commits. It reserves one for enrollments.
+pub(super) const MIN_SEQUENCE_STEP: u64 = 2;
 /// The most runs of one part. Each takes about 10 bytes in every commit.
 const MAX_RUN_COUNT: usize = 1024;
 /// With more lost shops than this that conflict with others, none is recovered.
@@ -23,18 +27,43 @@ const MAX_CONFLICT_COUNT: usize = 64;
 enum Part {
     /// What an import sets: the name's spelling, the group and the prefixes.
     Listing,
-    /// The identity and the token.
-    Enrollment,
+    Identity,
+    Token,
 }
 
-const PARTS: [Part; 2] = [Part::Listing, Part::Enrollment];
+const PARTS: [Part; 3] = [Part::Listing, Part::Identity, Part::Token];
+
+/// One value for each [`Part`].
+type PerPart<T> = [T; PARTS.len()];
 
 impl Part {
     fn copy_fields(self, source: &InventoryShop, target: &mut InventoryShop) {
-        let enrollment = if matches!(self, Self::Enrollment) { source } else { &*target };
-        let listing = if matches!(self, Self::Listing) { source } else { &*target };
-        let InventoryShop { identity, token, .. } = *enrollment;
-        *target = InventoryShop { identity, token, ..listing.clone() };
+        match self {
+            Self::Listing => {
+                let InventoryShop { identity, token, .. } = *target;
+                *target = InventoryShop { identity, token, ..source.clone() };
+            }
+            Self::Identity => target.identity = source.identity,
+            Self::Token => target.token = source.token,
+        }
+    }
+
+    /// Whether an operator who turns `previous` into `next` overrides this part in other branches.
+    fn is_overridden(self, previous: Option<&InventoryShop>, next: &InventoryShop) -> bool {
+        let has_changed = |part: Self| match (previous, part) {
+            // Another branch may have enrolled a shop that is new or pending in this one.
+            (_, Self::Identity) if next.identity == Identity::Pending => false,
+            (None, Self::Token) => next.token.is_some(),
+            _ => previous.is_none_or(|previous| !part.is_equal(previous, next)),
+        };
+        // A revocation also covers a key or a token that only another branch has.
+        let is_revoked = next.identity == Identity::Revoked && next.token.is_none();
+        match self {
+            Self::Identity | Self::Token if is_revoked => {
+                has_changed(Self::Identity) || has_changed(Self::Token)
+            }
+            _ => has_changed(self),
+        }
     }
 
     fn is_equal(self, first: &InventoryShop, second: &InventoryShop) -> bool {
@@ -85,8 +114,7 @@ impl PartLog {
 /// When the shops of one signed inventory last changed. Earlier releases write none, and ignore it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct ChangeLog {
-    /// Indexed by [`Part`].
-    parts: [PartLog; 2],
+    parts: PerPart<PartLog>,
     signature: Signature,
 }
 
@@ -94,22 +122,20 @@ impl ChangeLog {
     /// The log of `next`, which has `signature` and succeeds `previous`.
     pub(super) fn sign(
         key: &SigningKey,
-        previous: Branch<'_>,
+        previous: &Predecessor<'_>,
         next: &Inventory,
         signature: &InventorySignature,
     ) -> anyhow::Result<Self> {
         let parts = PARTS.map(|part| {
-            let find_sequence = |(index, shop): (usize, &InventoryShop)| match previous
-                .inventory
-                .shops
-                .get(index)
-                .is_some_and(|it| part.is_equal(it, shop))
-            {
-                true => previous.find_sequence(part, index),
-                false => Some(signature.get_sequence()),
+            let find_sequence = |(index, shop): (usize, &InventoryShop)| {
+                if part.is_overridden(previous.enrolled.shops.get(index), shop) {
+                    Some(signature.get_sequence())
+                } else {
+                    previous.find_enrolled_sequence(part, index)
+                }
             };
             let sequences = Vec::from_iter(next.shops.iter().enumerate().map(find_sequence));
-            PartLog::from_sequences(previous.get_start(part), &sequences)
+            PartLog::from_sequences(previous.branch.get_start(part), &sequences)
         });
         let signature = key.sign_message(&build_message(&parts, signature)?);
         Ok(Self { parts, signature })
@@ -122,7 +148,10 @@ impl ChangeLog {
     }
 }
 
-fn build_message(parts: &[PartLog; 2], signature: &InventorySignature) -> anyhow::Result<Vec<u8>> {
+fn build_message(
+    parts: &PerPart<PartLog>,
+    signature: &InventorySignature,
+) -> anyhow::Result<Vec<u8>> {
     Ok([LOG_LABEL, &encode_record(&(parts, signature))?].concat())
 }
 
@@ -149,16 +178,42 @@ impl Branch<'_> {
         let changes = shops.map(|(index, shop)| {
             (shop, PARTS.map(|part| self.find_sequence(part, index).unwrap_or_default()))
         });
-        changes.filter(|(_, sequences)| *sequences != [0; 2])
+        changes.filter(|(_, sequences)| *sequences != [0; PARTS.len()])
     }
 }
 
-type Change<'a> = (&'a InventoryShop, [u64; 2]);
+/// The inventory that a commit changes.
+pub(super) struct Predecessor<'a> {
+    pub(super) branch: Branch<'a>,
+    pub(super) lost_shops: &'a LostShops,
+    /// `branch` with `lost_shops`.
+    pub(super) merged: &'a Inventory,
+    /// `merged` with the claims.
+    pub(super) enrolled: &'a Inventory,
+}
+
+impl Predecessor<'_> {
+    fn find_merged_sequence(&self, part: Part, index: usize) -> Option<u64> {
+        let name = normalize_name(&self.merged.shops.get(index)?.name);
+        self.lost_shops.find_sequence(part, &name).or(self.branch.find_sequence(part, index))
+    }
+
+    fn find_enrolled_sequence(&self, part: Part, index: usize) -> Option<u64> {
+        if part.is_equal(self.merged.shops.get(index)?, self.enrolled.shops.get(index)?) {
+            return self.find_merged_sequence(part, index);
+        }
+        let get_sequence =
+            |part| self.find_merged_sequence(part, index).unwrap_or(self.branch.get_start(part));
+        Some(get_sequence(part).max(get_sequence(Part::Token)).saturating_add(1))
+    }
+}
+
+type Change<'a> = (&'a InventoryShop, PerPart<u64>);
 
 /// The changes of other branches that are later than those of one inventory, by normalized name. A
 /// part with the sequence number 0 is not lost.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct LostShops(BTreeMap<String, (InventoryShop, [u64; 2])>);
+pub(super) struct LostShops(BTreeMap<String, (InventoryShop, PerPart<u64>)>);
 
 impl LostShops {
     pub(super) fn is_empty(&self) -> bool {
@@ -169,14 +224,25 @@ impl LostShops {
         self.0.values().map(|(shop, sequences)| (shop, *sequences))
     }
 
-    /// Adds those of `changes` that `current` lacks, and returns whether there are any.
+    fn find_sequence(&self, part: Part, name: &str) -> Option<u64> {
+        Some(self.0.get(name)?.1[part as usize]).filter(|sequence| *sequence > 0)
+    }
+
+    /// Whether one of these changes is in `branch`.
+    pub(super) fn has_change_from(&self, branch: Branch<'_>) -> bool {
+        branch.iter_changes().any(|(shop, sequences)| {
+            let name = normalize_name(&shop.name);
+            PARTS.iter().any(|it| self.find_sequence(*it, &name) == Some(sequences[*it as usize]))
+        })
+    }
+
+    /// Adds those of `changes` that `current` lacks.
     pub(super) fn add_changes<'a>(
         &mut self,
         current: Branch<'_>,
         changes: impl Iterator<Item = Change<'a>>,
-    ) -> bool {
+    ) {
         let indexes = std::cell::LazyCell::new(|| index_names(current.inventory));
-        let mut has_lost_change = false;
         for (shop, sequences) in changes {
             let name = normalize_name(&shop.name);
             for part in PARTS {
@@ -185,15 +251,14 @@ impl LostShops {
                 if sequence <= known.unwrap_or(current.get_start(part)) {
                     continue;
                 }
-                has_lost_change = true;
-                let lost = self.0.entry(name.clone()).or_insert_with(|| (shop.clone(), [0; 2]));
+                let lost =
+                    self.0.entry(name.clone()).or_insert_with(|| (shop.clone(), [0; PARTS.len()]));
                 if sequence > lost.1[part as usize] {
                     part.copy_fields(shop, &mut lost.0);
                     lost.1[part as usize] = sequence;
                 }
             }
         }
-        has_lost_change
     }
 
     /// Gives up the changes with which `inventory` would be invalid, as with a prefix in two shops.
@@ -208,11 +273,26 @@ impl LostShops {
             warn!("a change that a rollback of the store has lost must be repeated: {error}");
             let indexes = [error.index].into_iter().chain(error.other_index);
             let mut shops = indexes.filter_map(|index| merged.shops.get(index));
-            if !shops.any(|shop| self.0.remove(&normalize_name(&shop.name)).is_some()) {
+            if !shops.any(|shop| self.remove_change(inventory, &shop.name)) {
                 break;
             }
         }
         self.0.clear();
+    }
+
+    /// Removes one change of the shop `name`, and returns whether it had any. The listing goes first,
+    /// so that a conflict of prefixes undoes no enrollment or revocation.
+    fn remove_change(&mut self, inventory: &Inventory, name: &str) -> bool {
+        let key = normalize_name(name);
+        match self.0.get_mut(&key) {
+            Some((_, [listing, others @ ..]))
+                if *listing > 0 && *others != [0; 2] && inventory.find_index(name).is_ok() =>
+            {
+                *listing = 0;
+                true
+            }
+            _ => self.0.remove(&key).is_some(),
+        }
     }
 
     /// Also revokes each shop whose key is in `inventory.revoked_keys`.
@@ -223,8 +303,13 @@ impl LostShops {
                 inventory.shops.push(shop.clone());
                 continue;
             };
+            let merged = &mut inventory.shops[index];
             for part in PARTS.into_iter().filter(|part| sequences[*part as usize] > 0) {
-                part.copy_fields(shop, &mut inventory.shops[index]);
+                part.copy_fields(shop, merged);
+            }
+            // A token that is later than the revocation reserves the shop's prefixes again.
+            if merged.identity == Identity::Revoked && merged.token.is_some_and(|it| !it.is_used) {
+                merged.identity = Identity::Pending;
             }
         }
         for shop in &mut inventory.shops {

@@ -15,13 +15,15 @@ use tracing::{debug, warn};
 use super::backend::Precondition;
 use super::claim::{Claim, Claims, merge_claims};
 use super::enrolled_inventory::EnrolledInventory;
-use super::inventory_merge::{Branch, ChangeLog, LostShops};
+use super::inventory_merge::{Branch, ChangeLog, LostShops, MIN_SEQUENCE_STEP, Predecessor};
 use super::inventory_patch::{InventoryCache, StoredInventory};
 use super::{
     INVENTORY_KEY, Inventory, POLICY_KEY, Store, encode_record, get_unix_time, retry_swap,
 };
 
 const INVENTORY_LABEL: &[u8] = b"nestgate inventory v1";
+/// The most inventories of other branches that a client keeps until a commit has their changes.
+const MAX_LOST_BRANCH_COUNT: usize = 4;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct InventorySignature {
@@ -70,14 +72,25 @@ pub(super) struct VerifiedInventory {
     /// The other changes that it lacks for that reason.
     #[serde(skip)]
     pub(super) lost_shops: LostShops,
+    /// The signed inventories that prove the lost changes to other clients, the newest first.
+    #[serde(skip)]
+    pub(super) lost_branches: Vec<VerifiedInventory>,
     #[serde(skip)]
     pub(super) change_log: Option<ChangeLog>,
 }
 
 impl VerifiedInventory {
     fn new(inventory: Inventory, signature: Option<InventorySignature>) -> Self {
-        let (claims, lost_revocations, lost_shops) = Default::default();
-        Self { inventory, signature, claims, lost_revocations, lost_shops, change_log: None }
+        let (claims, lost_revocations, lost_shops, lost_branches, change_log) = Default::default();
+        Self {
+            inventory,
+            signature,
+            claims,
+            lost_revocations,
+            lost_shops,
+            lost_branches,
+            change_log,
+        }
     }
 
     /// Keeps `log` only if it has this inventory's signer, a successor of `policy_key` or that key.
@@ -102,18 +115,58 @@ impl VerifiedInventory {
         inventory
     }
 
-    /// Adds the changes of `other` that this inventory lacks. Returns whether `other` has signed any.
-    fn add_lost_shops(&mut self, other: &Self, policy_key: VerifyingKey) -> bool {
+    /// Adds the changes of `other` that this inventory lacks.
+    fn add_lost_shops(&mut self, other: &Self, policy_key: VerifyingKey) {
         // A retired key may be a stolen one.
         if other.find_signer(policy_key) != self.find_signer(policy_key) {
-            return false;
+            return;
         }
         let mut lost_shops = std::mem::take(&mut self.lost_shops);
         lost_shops.add_changes(self.get_branch(), other.lost_shops.iter_changes());
-        let has_signed_change = other.signature != self.signature
-            && lost_shops.add_changes(self.get_branch(), other.get_branch().iter_changes());
+        if other.signature != self.signature {
+            lost_shops.add_changes(self.get_branch(), other.get_branch().iter_changes());
+        }
         self.lost_shops = lost_shops;
-        has_signed_change
+    }
+
+    /// Whether `other` has signed one of the lost changes or revocations.
+    fn has_lost_change_from(&self, other: &Self) -> bool {
+        other.signature != self.signature
+            && (!self.lost_revocations.is_disjoint(&other.inventory.revoked_keys)
+                || (!self.lost_shops.is_empty()
+                    && self.lost_shops.has_change_from(other.get_branch())))
+    }
+
+    /// Sets `lost_branches` to those of `candidates` that prove a lost change.
+    fn select_lost_branches<'a>(
+        &mut self,
+        candidates: impl Iterator<Item = &'a Self>,
+        policy_key: VerifyingKey,
+    ) {
+        let signer = self.find_signer(policy_key);
+        let mut branches: Vec<_> = candidates
+            .filter(|it| it.find_signer(policy_key) == signer && self.has_lost_change_from(it))
+            .collect();
+        branches.sort_by_key(|it| std::cmp::Reverse(it.get_sequence()));
+        branches.dedup_by_key(|it| it.get_sequence());
+        let copy_signed_fields = |it: &Self| Self {
+            claims: it.claims.clone(),
+            change_log: it.change_log.clone(),
+            ..Self::new(it.inventory.clone(), it.signature.clone())
+        };
+        self.lost_branches =
+            branches.into_iter().take(MAX_LOST_BRANCH_COUNT).map(copy_signed_fields).collect();
+    }
+
+    /// The inventory that must replace `proof` in the store, if any. The store has one proof, which is
+    /// the newest inventory with a change that the store lacks. The others follow after a commit.
+    fn find_next_proof(&self, proof: Option<&Self>, is_rejected: bool) -> Option<&Self> {
+        if is_rejected {
+            return proof.is_none_or(|it| it.signature != self.signature).then_some(self);
+        }
+        let proof = proof.filter(|it| self.has_lost_change_from(it));
+        let newest = self.lost_branches.first()?;
+        proof.is_none_or(|it| it.get_sequence() < newest.get_sequence()).then_some(newest)
     }
 
     /// The inventory with its enrollments.
@@ -145,14 +198,13 @@ impl VerifiedInventory {
         self.signature.as_ref().map_or(key, |it| it.key_chain.find_signer(key))
     }
 
-    /// Adds those of `revoked_keys` that this inventory lacks, and returns whether there are any.
-    fn add_revocations(&mut self, revoked_keys: &BTreeSet<PublicKey>) -> bool {
+    /// Adds those of `revoked_keys` that this inventory lacks.
+    fn add_revocations(&mut self, revoked_keys: &BTreeSet<PublicKey>) {
         let mut lost = revoked_keys - &self.inventory.revoked_keys;
         if !lost.is_empty() {
             lost = &lost - &self.build_inventory().revoked_keys;
             self.lost_revocations.extend(&lost);
         }
-        !lost.is_empty()
     }
 
     pub(super) fn get_key_chain(&self) -> KeyChain {
@@ -247,14 +299,25 @@ impl Store {
             }
             // A retired key may be a stolen one, so its sequence numbers do not bind the next key.
             let previous = if next_key.is_some() { 0 } else { verified.get_sequence() };
-            let sequence = previous.saturating_add(1).max(get_unix_time().as_millis() as u64);
+            let sequence =
+                previous.saturating_add(MIN_SEQUENCE_STEP).max(get_unix_time().as_millis() as u64);
             let signature =
                 InventorySignature::new(next_key.unwrap_or(key), key_chain, sequence, &inventory)?;
             let previous = match next_key {
-                Some(_) => Branch { inventory: &inventory, sequence, log: None },
-                None => verified.get_branch(),
+                Some(_) => Predecessor {
+                    branch: Branch { inventory: &inventory, sequence, log: None },
+                    lost_shops: &LostShops::default(),
+                    merged: &inventory,
+                    enrolled: &inventory,
+                },
+                None => Predecessor {
+                    branch: verified.get_branch(),
+                    lost_shops: &verified.lost_shops,
+                    merged: &verified.merge_lost_changes(),
+                    enrolled: &previous_inventory,
+                },
             };
-            let log = ChangeLog::sign(next_key.unwrap_or(key), previous, &inventory, &signature)?;
+            let log = ChangeLog::sign(next_key.unwrap_or(key), &previous, &inventory, &signature)?;
             let preconditions = self.read_claim_preconditions(&previous_inventory, &inventory)?;
             let Some(preconditions) = preconditions else { return Ok(None) };
             if !self.swap_inventory(&stored, &inventory, (&signature, &log), preconditions)? {
@@ -339,7 +402,6 @@ impl Store {
             let precondition = Precondition::new(INVENTORY_KEY, stored.revision);
             self.backend.mark_restored(POLICY_KEY, &precondition)?;
         }
-        let stored_signature = verified.signature.clone().filter(|_| !is_rejected);
         let proof = proof.filter(|it| it.is_signed_by(verified.find_signer(self.policy_key)));
         let mut proven_claims = Vec::new();
         if let Some(proof) = &proof {
@@ -352,9 +414,7 @@ impl Store {
             }
             others.push(other);
         }
-        let has_lost_shops =
-            known.as_ref().is_some_and(|known| verified.add_lost_shops(known, self.policy_key));
-        for other in &others {
+        for other in known.as_deref().into_iter().chain(&others) {
             verified.add_lost_shops(other, self.policy_key);
         }
         verified.lost_shops.remove_conflicts(&verified.inventory);
@@ -369,25 +429,21 @@ impl Store {
         {
             return Ok(None);
         }
-        for other in others {
+        for other in others.iter().chain(known.as_deref()) {
             verified.add_revocations(&other.inventory.revoked_keys);
-        }
-        if let Some(known) = known.filter(|known| known.signature != stored_signature) {
-            let has_lost_keys = verified.add_revocations(&known.inventory.revoked_keys);
-            let is_newest = known.signature == verified.signature;
-            let is_proven = proof.as_ref().is_some_and(|it| it.signature == known.signature);
-            if (has_lost_keys || has_lost_shops || is_newest)
-                && !is_proven
-                && let Err(error) = self.write_inventory_proof(&known)
-            {
-                debug!("cannot write the proof of a rollback: {error:#}");
-            }
         }
         if let Some(known) = &cache.verified {
             verified.add_revocations(&known.lost_revocations);
             if known.signature != verified.signature && !known.claims.is_empty() {
                 verified.add_revocations(&known.build_inventory().revoked_keys);
             }
+        }
+        let known_branches = known.iter().flat_map(|it| it.lost_branches.iter().chain([&**it]));
+        verified.select_lost_branches(known_branches.chain(&proof), self.policy_key);
+        if let Some(next_proof) = verified.find_next_proof(proof.as_ref(), is_rejected)
+            && let Err(error) = self.write_inventory_proof(next_proof)
+        {
+            debug!("cannot write the proof of a rollback: {error:#}");
         }
         let verified = Arc::new(verified);
         cache.verified = verified.signature.is_some().then(|| Arc::clone(&verified));

@@ -273,6 +273,141 @@ fn later_change_of_each_shop_outlasts_a_newer_inventory_from_a_rolled_back_store
     assert_eq!(describe_shops(&hub)[3..], ["kept last false"]);
 }
 
+/// A change to the first shop, by an operator or by a device at that operator's store.
+#[derive(Clone, Copy, Debug)]
+enum ShopEvent {
+    Import,
+    IssueToken(u8),
+    /// Uses the token with this seed for the device key with the same seed.
+    Enroll(u8),
+    Revoke,
+    /// Commits an unrelated change.
+    Commit,
+}
+
+fn apply_event(operator: &Store, event: ShopEvent) {
+    // The branches are ordered by the clock, in milliseconds.
+    std::thread::sleep(Duration::from_millis(5));
+    let create_token_key = |seed| SigningKey::from_seed([seed; 32]);
+    match event {
+        ShopEvent::Import => change_inventory(operator, |inventory| {
+            add_shop(inventory, "shop", "10.1.0.0/24", 0);
+            inventory.shops[0].identity = Identity::Pending;
+        }),
+        ShopEvent::IssueToken(seed) => change_inventory(operator, |inventory| {
+            let public_key = create_token_key(seed).derive_verifying_key().to_bytes();
+            if inventory.shops[0].identity == Identity::Revoked {
+                inventory.shops[0].identity = Identity::Pending;
+            }
+            inventory.shops[0].token =
+                Some(EnrollmentToken { public_key, expires_at: u64::MAX, is_used: false });
+        }),
+        ShopEvent::Enroll(seed) => {
+            let claim = Claim::new(&create_token_key(seed), create_device_key(seed));
+            operator.record_claim(&mut None, &claim, &[]).unwrap();
+        }
+        ShopEvent::Revoke => change_inventory(operator, |inventory| inventory.revoke_shop(0)),
+        ShopEvent::Commit => change_inventory(operator, |inventory| {
+            inventory
+                .revoked_keys
+                .insert(create_device_key(100 + inventory.revoked_keys.len() as u8));
+        }),
+    }
+}
+
+#[test]
+fn merge_undoes_no_enrollment_or_revocation() {
+    use ShopEvent::{Commit, Enroll, Import, IssueToken, Revoke};
+    let enrolled = |seed| Identity::Enrolled(create_device_key(seed));
+    // The events before the snapshot and in each branch, the identity, and the count of unused tokens.
+    let cases: [([&[ShopEvent]; 3], _, _); 11] = [
+        ([&[Import, Revoke], &[IssueToken(1)], &[Commit]], Identity::Pending, 1),
+        ([&[Import], &[Revoke], &[IssueToken(1)]], Identity::Pending, 1),
+        (
+            [&[Import, Revoke], &[IssueToken(1), Enroll(1), Commit], &[IssueToken(2)]],
+            enrolled(1),
+            1,
+        ),
+        (
+            [&[Import, IssueToken(1), Enroll(1)], &[IssueToken(2), Enroll(2), Commit], &[Commit]],
+            enrolled(2),
+            0,
+        ),
+        ([&[Import, IssueToken(1), Enroll(1)], &[IssueToken(2)], &[Commit]], enrolled(1), 1),
+        ([&[Import], &[IssueToken(1), Enroll(1), Commit], &[IssueToken(2)]], enrolled(1), 1),
+        ([&[], &[Import, IssueToken(1), Enroll(1), Commit], &[Import]], enrolled(1), 0),
+        ([&[Import], &[IssueToken(1)], &[Revoke]], Identity::Revoked, 0),
+        ([&[Import, IssueToken(1)], &[Revoke], &[Enroll(1), Commit]], Identity::Revoked, 0),
+        ([&[Import, Revoke, IssueToken(1)], &[Revoke], &[Enroll(1), Commit]], Identity::Revoked, 0),
+        ([&[Import], &[Revoke], &[IssueToken(1), Enroll(1), Commit]], enrolled(1), 0),
+    ];
+    for (events, identity, token_count) in cases {
+        let directory = TempDir::new().unwrap();
+        let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+        apply_event(&first, Commit);
+        events[0].iter().for_each(|event| apply_event(&first, *event));
+        let roll_back = take_snapshot(&directory);
+        events[1].iter().for_each(|event| apply_event(&first, *event));
+        roll_back();
+        events[2].iter().for_each(|event| apply_event(&second, *event));
+        for _ in 0..2 {
+            for client in [&first, &second] {
+                let inventory = client.read_inventory().unwrap();
+                let actual = (inventory.shops[0].identity, inventory.iter_unused_tokens().count());
+                assert_eq!(actual, (identity, token_count), "{events:?}");
+            }
+            apply_event(&second, Commit);
+        }
+    }
+}
+
+#[test]
+fn revocation_reaches_every_client_in_any_order_of_proofs() {
+    for is_older_hub_first in [false, true] {
+        let directory = TempDir::new().unwrap();
+        let [first, second, older_hub, hub] =
+            ["first", "second", "older-hub", "hub"].map(|it| open_store(&directory, it));
+        apply_event(&first, ShopEvent::Import);
+        let roll_back = take_snapshot(&directory);
+        apply_event(&first, ShopEvent::IssueToken(1));
+        older_hub.read_inventory().unwrap();
+        apply_event(&first, ShopEvent::Revoke);
+        hub.read_inventory().unwrap();
+        roll_back();
+        apply_event(&second, ShopEvent::Commit);
+        hub.read_inventory().unwrap();
+        hub.save_newest_inventory().unwrap();
+        if is_older_hub_first {
+            hub.delete_inventory_proof().unwrap();
+        }
+        older_hub.read_inventory().unwrap();
+        apply_event(&second, ShopEvent::Commit);
+        if is_older_hub_first {
+            // The commit has signed the token, and the restarted hub writes its proof again.
+            open_store(&directory, "hub").read_inventory().unwrap();
+        }
+        for client in [&second, &older_hub, &hub] {
+            let shop = client.read_inventory().unwrap().shops.swap_remove(0);
+            assert_eq!((shop.identity, shop.token), (Identity::Revoked, None));
+        }
+    }
+}
+
+#[test]
+fn conflict_of_prefixes_keeps_a_lost_enrollment() {
+    let directory = TempDir::new().unwrap();
+    let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+    apply_event(&first, ShopEvent::Import);
+    let roll_back = take_snapshot(&directory);
+    apply_event(&first, ShopEvent::IssueToken(1));
+    apply_event(&first, ShopEvent::Enroll(1));
+    change_inventory(&first, |it| it.shops[0].prefixes = vec!["10.2.0.0/24".parse().unwrap()]);
+    roll_back();
+    change_inventory(&second, |inventory| add_shop(inventory, "other", "10.2.0.0/24", 2));
+    apply_event(&second, ShopEvent::Commit);
+    assert_eq!(list_identities(&first), [1, 2].map(|it| Identity::Enrolled(create_device_key(it))));
+}
+
 #[test]
 fn claim_in_a_proof_needs_its_tokens_signature() {
     let directory = TempDir::new().unwrap();

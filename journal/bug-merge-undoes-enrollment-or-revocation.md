@@ -1,0 +1,39 @@
+# The merge of a rolled-back inventory undid enrollments and revocations
+
+An independent model tester found `staging-1`, `staging-2` and `staging-5`.
+
+## How it showed
+
+After a rollback and a second operator's change, a shop with a replaced device was revoked (`staging-1`), an enrolled shop
+was pending (`staging-5`), or a withdrawn token enrolled a device (`staging-2`).
+
+## Cause
+
+- A commit logged the claims and merged changes that it only signed as its own changes, so they overrode later ones.
+- Identity and token were merged as one, so a new token carried its branch's stale identity.
+- Any client with a lost change overwrote the store's one proof, and could write its own only in its first read.
+
+## Fix
+
+A merged change keeps its sequence number. An enrollment has the number after its token's, and commits leave that free.
+Identity and token have separate logs. A revocation changes both, and becoming pending changes no identity, so a second
+import of a shop keeps its key too. A conflict of prefixes drops only a shop's listing.
+
+Each client keeps up to four inventories with lost changes on its disk until a commit has those. It writes the newest as
+the proof, unless the store has a newer one that still proves a lost change.
+
+## Open
+
+An enrollment that no commit has signed is lost if the other branch has a later token (`inventory-2`). The log does not
+say whether that token withdrew the first one or never saw it. Accepting the claim in both cases would let a hub enroll
+a device with a withdrawn token.
+
+## Cost
+
+The log takes up to 30 kB instead of 20 kB. Enrollments with tokens of one commit share a sequence number, so a full log
+drops them together. With three branches, the oldest reaches other clients only after the next commit.
+
+## Tests
+
+The three cases, `merge_undoes_no_enrollment_or_revocation`, `revocation_reaches_every_client_in_any_order_of_proofs`,
+`conflict_of_prefixes_keeps_a_lost_enrollment`.
