@@ -291,7 +291,9 @@ impl Store {
             let mut inventory = previous_inventory.clone();
             modify(&mut inventory)?;
             let is_signed = verified.signature.is_some();
-            if is_signed && !is_rejected && !is_forced && inventory == verified.inventory {
+            // A change back to the signed value must still override the lost change in the log.
+            let is_unchanged = inventory == verified.inventory && inventory == previous_inventory;
+            if is_signed && !is_rejected && !is_forced && is_unchanged {
                 return Ok(Some(verified));
             }
             if let Some(next_key) = next_key {

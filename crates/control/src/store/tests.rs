@@ -394,6 +394,22 @@ fn revocation_reaches_every_client_in_any_order_of_proofs() {
 }
 
 #[test]
+fn revocation_that_restores_the_signed_value_overrides_a_lost_token() {
+    let directory = TempDir::new().unwrap();
+    let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+    apply_event(&first, ShopEvent::Import);
+    apply_event(&first, ShopEvent::Revoke);
+    let roll_back = take_snapshot(&directory);
+    apply_event(&first, ShopEvent::IssueToken(1));
+    roll_back();
+    apply_event(&second, ShopEvent::Commit);
+    apply_event(&first, ShopEvent::Revoke);
+    for client in [&first, &second] {
+        assert_eq!(client.read_inventory().unwrap().shops[0].token, None);
+    }
+}
+
+#[test]
 fn conflict_of_prefixes_keeps_a_lost_enrollment() {
     let directory = TempDir::new().unwrap();
     let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
