@@ -1,6 +1,6 @@
 # A connector's `prefixes` over a service stopped its routed traffic
 
-Script: `edges-4`. It is the remainder of `rules-4`.
+Scripts: `edges-4` and `filter-3`. It is the remainder of `rules-4`.
 
 ## Found by
 
@@ -21,6 +21,8 @@ A connector takes each service with a longer prefix out of its `prefixes`. The i
 it. A service that covers or equals a configured prefix is not taken out, because that would remove the guard that the
 setting asks for.
 
+The first version missed the services of a staged candidate (`filter-3`).
+
 ## Tests
 
-`edges-4`.
+`edges-4` and `filter-3`.
