@@ -1,25 +1,42 @@
-# Datagrams that overflow a gateway's socket draw no refusal (open)
+# Datagrams that overflow a gateway's socket drew no refusal
 
-Known from the boundaries of promise 3. The case is `overload-4`.
+Known from the boundaries of promise 3. The cases are `overload-4` (paused), `overflow-1` (slow) and `overflow-2` (open).
 
 ## Symptom
 
-A shop was paused for 15 s beside 500 datagrams of 1,200 bytes a second. It refused about 3,650 when it resumed, and 3,860
-drew no error. After a pause of 2 s it refused all.
+A shop was paused for 15 s beside 500 datagrams of 1,200 bytes a second. It refused 3,774 when it resumed, and 3,859
+drew no error. A shop that ran for 1 ms in every 0.5 s discarded 3,887 of 9,600.
 
 ## Cause
 
 The kernel drops a datagram that does not fit into the socket's buffer, and only counts it. A refusal must quote the
 datagram, so the gateway cannot send one afterwards.
 
-## What no fix can do
+## Fix
 
-A gateway that reads more slowly than datagrams arrive overflows any finite buffer. Only the kernel can refuse the rest,
-and its errors are limited by `net.ipv4.icmp_msgs_per_sec`, which is 1,000 on most kernels. An excess above that rate
-stays silent unless the operator raises this limit of the whole host.
+The kernel's rules refuse the datagrams of a TPROXY socket that has no heartbeat. A worker sends one per socket and second,
+as a packet that renews an element with a timeout of 2 s. It withdraws the element while its socket is half full of expired
+datagrams.
 
-## What a fix could do
+Three details keep a healthy gateway, and the refusals that it already sent, from harm:
 
-Below that rate, a rule could reject a worker's datagrams once an element that the worker renews has expired, as the
-rules do after a crash. That was not built. The element must survive each replacement of the table, and an earlier
-release that takes over in a rollback would not renew it. Either mistake would refuse all calls of a healthy gateway.
+- The rule applies only to sockets in a second set, which the same heartbeat fills. A new table thus refuses nothing.
+- A worker empties that set before a handover, because a successor of an earlier release keeps the rules at first.
+- The rule takes only 90% of `net.ipv4.icmp_msgs_per_sec`. The rest goes to the socket, and is refused on resumption as before.
+
+## Rejected on paper
+
+A credit of datagrams per socket, as a `limit` in a set element that the worker deletes, would follow the socket's level
+exactly. But deleted elements stay in their hash chain for up to a second, and a fast socket needs hundreds of renewals in
+that time.
+
+## Cost
+
+One set lookup per real-time datagram, four packets per worker and second, and the kernel module `nft_limit`. Not measured.
+
+## What remains
+
+- Only the kernel can refuse what a gateway does not read. An excess above its ICMP limit stays silent once the socket is
+  full, unless the operator raises that limit.
+- The socket of a UDP forward, or of a flow whose source is not preserved, has no heartbeat. A gateway with only forwards has
+  no rules and no privilege to install any, and a socket cannot make the kernel refuse what it has no room for.

@@ -7,7 +7,6 @@ Expected: one ICMP error for each datagram.
 Failure: the connector closes the port after 3 s, and its kernel sends only 1,000 errors a second.
 """
 
-import contextlib
 import socket
 import struct
 import time
@@ -29,6 +28,7 @@ from harness.sockets import (
     is_echoed,
     open_socket,
     read_numbers,
+    send_despite_errors,
     start_socket_thread,
     start_thread,
 )
@@ -37,10 +37,7 @@ RATE, DURATION_S, SERVER = 100 if IS_CONTROL else 2500, 8, (SERVER_ADDRESS, 1500
 
 
 def send_datagram(number):
-    # A pending ICMP error fails one call of sendto().
-    while True:
-        with contextlib.suppress(OSError):
-            return server.sendto(struct.pack("I", number), gateway_address)
+    send_despite_errors(server, struct.pack("I", number), gateway_address)
 
 
 def keep_flow_active():

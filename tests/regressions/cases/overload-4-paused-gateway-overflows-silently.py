@@ -14,7 +14,14 @@ import time
 from harness.case import IS_CONTROL, report_verdict, sleep_until
 from harness.cluster import build_topology, launch_cluster, signal_gateway
 from harness.single_shop import SERVER_ADDRESS
-from harness.sockets import IP_RECVERR, SO_RCVBUFFORCE, open_socket, read_numbers, start_thread
+from harness.sockets import (
+    IP_RECVERR,
+    SO_RCVBUFFORCE,
+    open_socket,
+    read_numbers,
+    send_despite_errors,
+    start_thread,
+)
 
 PAUSE_S, RATE, LENGTH = 2 if IS_CONTROL else 15, 500, 1200
 SERVER = (SERVER_ADDRESS, 15001)
@@ -32,7 +39,7 @@ for number in range(datagram_count):
     sleep_until(start_time + number / RATE)
     if number == RATE:
         signal_gateway("shop-1", signal.SIGSTOP)
-    camera.sendto(struct.pack("I", number).ljust(LENGTH), SERVER)
+    send_despite_errors(camera, struct.pack("I", number).ljust(LENGTH), SERVER)
 signal_gateway("shop-1", signal.SIGCONT)
 time.sleep(3)
 assert delivered, "set-up failed: no datagram was delivered"

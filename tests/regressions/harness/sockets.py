@@ -150,6 +150,13 @@ def read_numbers(udp_socket, flags, numbers):
             numbers.add(struct.unpack_from("I", payload)[0])
 
 
+def send_despite_errors(udp_socket, payload, address):
+    """With IP_RECVERR, a pending ICMP error fails one call of sendto(), which sends nothing."""
+    while True:
+        with contextlib.suppress(OSError):
+            return udp_socket.sendto(payload, address)
+
+
 def get_arrival_time(control_messages):
     """Returns the time of the SO_TIMESTAMPNS message."""
     seconds, nanoseconds = struct.unpack("qq", control_messages[0][2])

@@ -4,6 +4,7 @@
 //! has a socket of its own, so that a flood of it neither delays nor displaces voice.
 
 mod handover;
+mod heartbeat;
 mod order;
 mod receive;
 
@@ -26,6 +27,7 @@ use socket2::{Socket, Type};
 use tracing::debug;
 
 pub(super) use self::handover::DatagramFlowState;
+use self::heartbeat::HeartbeatSender;
 use self::order::ArrivalOrder;
 use super::backlog_barrier::BacklogBarrier;
 use super::dispatch::Origin;
@@ -94,6 +96,8 @@ pub(super) struct Datagrams {
     step_count: u64,
     pub(super) neighbors: Neighbors,
     barrier: BacklogBarrier,
+    /// Present at a gateway that intercepts.
+    heartbeats: Option<HeartbeatSender>,
     /// Datagrams that wait for their next hop's link-layer address or for `barrier`, in their order.
     held: VecDeque<Delivery>,
     retry_at: Timestamp,
@@ -109,6 +113,8 @@ struct DatagramSocket {
     is_queued: bool,
     /// Its flow has ended, and it is removed once it is empty.
     is_closing: bool,
+    /// Whether the kernel refuses further datagrams, because this worker lags behind.
+    is_overloaded: bool,
     /// When a datagram was last read from it.
     read_at: Timestamp,
     /// The wall clock's step count when the socket was last empty.
@@ -172,6 +178,7 @@ impl Datagrams {
             wall_clock,
             neighbors: Neighbors::open(registry, options.get_mark())?,
             barrier: BacklogBarrier::open(),
+            heartbeats: options.is_intercepting.then(HeartbeatSender::open).transpose()?,
             held: VecDeque::new(),
             retry_at: Timestamp::ZERO,
             lingering: VecDeque::new(),
@@ -348,6 +355,7 @@ impl Datagrams {
     pub(super) fn handle_tick(&mut self) {
         // A handover, even one that has failed, leaves them disabled.
         self.enable_video_sockets(true);
+        self.renew_heartbeats();
         self.neighbors.remove_expired(get_time());
         self.flows.release_spare_capacity();
         self.handles.release_spare_capacity();
@@ -496,6 +504,7 @@ impl Datagrams {
             priority: Priority::Urgent,
             is_queued,
             is_closing,
+            is_overloaded: false,
             read_at: Timestamp::ZERO,
             step_count,
         }))
