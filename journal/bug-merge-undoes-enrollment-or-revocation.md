@@ -25,11 +25,7 @@ merged inventory, which is what the operator saw.
 Each client keeps up to four inventories with lost changes on its disk until a commit has those. It writes the newest as
 the proof, unless the store has a newer one that still proves a lost change.
 
-## Open
-
-An enrollment that no commit has signed is lost if the other branch has a later token (`inventory-2`). The log does not
-say whether that token withdrew the first one or never saw it. Accepting the claim in both cases would let a hub enroll
-a device with a withdrawn token.
+Enrollments that no commit has signed have [their own entry](bug-merge-loses-unsigned-enrollment.md).
 
 ## Cost
 

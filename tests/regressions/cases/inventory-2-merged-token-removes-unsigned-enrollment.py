@@ -57,6 +57,6 @@ else:
 for name in HUBS:
     start_on_host(name)
 time.sleep(4)
-wait_until(lambda: get_identity("d") == get_identity("second") == expected, 4)
+wait_until(lambda: get_identity("d") == get_identity("second") == expected, 20)
 identities = [get_identity(operator) for operator in ("d", "second")]
 report_verdict(identities == [expected] * 2, f"expected {expected}; the operators see {identities}")

@@ -9,7 +9,6 @@ others.
 CONTROL=1 runs `shops list` between the enrollment and the loss of the store.
 """
 
-import time
 from pathlib import Path
 
 from harness.case import IS_CONTROL, RUN_DIRECTORY, report_verdict, wait_until
@@ -26,11 +25,14 @@ run_shell("host", "cp -a d/store backup")
 processes = [start_on_host(name) for name in (*GATEWAYS, "shop-1")]
 start_echo_server("host", ("127.0.0.1", 8080))
 assert wait_until(is_shop_served, 20) is not None, "set-up failed: no tunnel"
+copy_path = Path(RUN_DIRECTORY, "d/hub-1/state/inventory.signed")
+assert wait_until(copy_path.exists, 20) is not None, "set-up failed: no copy"
+first_copy = copy_path.read_bytes()
 run_setup("enroll replacement --token-file token")
 assert wait_until(lambda: not is_shop_served(), 10) is not None, "set-up failed: not revoked"
 if IS_CONTROL:
     run_setup("shops list")
-time.sleep(2)
+assert wait_until(lambda: copy_path.read_bytes() != first_copy, 20) is not None, "set-up failed"
 
 for process in processes:
     process.kill()
@@ -39,7 +41,7 @@ run_shell("host", "rm -r d/store d/hub-2/state d/connector-1/state; cp -a backup
 run_setup("shops token shop-1")
 run_setup("policy push policy.toml --after-restore 1")
 start_on_host("hub-1")
-time.sleep(3)
+wait_until(Path(RUN_DIRECTORY, "d/store/acknowledgements/newest-inventory").exists, 10)
 for name in "hub-2", "connector-1", "shop-1":
     start_on_host(name)
 is_served = wait_until(is_shop_served, 30) is not None

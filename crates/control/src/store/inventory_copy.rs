@@ -61,13 +61,14 @@ impl Store {
         Ok(())
     }
 
-    /// The proof in the store, unverified.
+    /// The proof in the store and its log, both unverified.
     pub(super) fn read_inventory_proof(&self) -> anyhow::Result<Option<VerifiedInventory>> {
         let entry = self.backend.read_untrusted(PROOF_KEY)?;
         Ok(entry.and_then(|entry| {
             let bytes = entry.value.strip_prefix(PROOF_HEADER)?;
-            let (proof, rest) = split_record::<VerifiedInventory>(bytes).ok()?;
-            Some(proof.with_change_log(decode_record(rest).unwrap_or_default(), self.policy_key))
+            let (mut proof, rest) = split_record::<VerifiedInventory>(bytes).ok()?;
+            proof.change_log = decode_record(rest).unwrap_or_default();
+            Some(proof)
         }))
     }
 

@@ -5,22 +5,28 @@
 //! A change keeps its sequence number when a later commit signs it. An enrollment has the number after
 //! that of its token, as the operator does not know its time.
 
+mod tokens;
+
 use std::collections::{BTreeMap, HashMap};
 
-use nestgate_policy::{Signature, SigningKey, VerifyingKey, normalize_name};
+use nestgate_policy::{Policy, Signature, SigningKey, VerifyingKey, normalize_name};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
+pub(super) use self::tokens::DerivedChanges;
+use self::tokens::TokenHistory;
+use super::inventory::GatewayConflict;
 use super::signed_inventory::InventorySignature;
 use super::{Identity, Inventory, InventoryShop, encode_record};
 
-const LOG_LABEL: &[u8] = b"nestgate inventory changes v2";
+const LOG_LABEL: &[u8] = b"nestgate inventory changes v3";
 /// The least difference between the sequence numbers of two commits. It reserves one for enrollments.
 pub(super) const MIN_SEQUENCE_STEP: u64 = 2;
 /// The most runs of one part. Each takes about 10 bytes in every commit.
 const MAX_RUN_COUNT: usize = 1024;
 /// With more lost shops than this that conflict with others, none is recovered.
 const MAX_CONFLICT_COUNT: usize = 64;
+const CONFLICT_MESSAGE: &str = "a change that a rollback of the store has lost must be repeated";
 
 /// The parts of a shop that are merged independently.
 #[derive(Clone, Copy)]
@@ -115,6 +121,7 @@ impl PartLog {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct ChangeLog {
     parts: PerPart<PartLog>,
+    tokens: TokenHistory,
     signature: Signature,
 }
 
@@ -126,33 +133,37 @@ impl ChangeLog {
         next: &Inventory,
         signature: &InventorySignature,
     ) -> anyhow::Result<Self> {
+        let sequence = signature.get_sequence();
+        // After a rotation, the numbers of the retired key can be above `sequence`.
         let parts = PARTS.map(|part| {
             let find_sequence = |(index, shop): (usize, &InventoryShop)| {
                 if part.is_overridden(previous.enrolled.shops.get(index), shop) {
-                    Some(signature.get_sequence())
+                    Some(sequence)
                 } else {
-                    previous.find_enrolled_sequence(part, index)
+                    previous.find_enrolled_sequence(part, index).map(|it| it.min(sequence))
                 }
             };
             let sequences = Vec::from_iter(next.shops.iter().enumerate().map(find_sequence));
-            PartLog::from_sequences(previous.branch.get_start(part), &sequences)
+            PartLog::from_sequences(previous.branch.get_start(part).min(sequence), &sequences)
         });
-        let signature = key.sign_message(&build_message(&parts, signature)?);
-        Ok(Self { parts, signature })
+        let tokens = TokenHistory::build_successor(previous, sequence);
+        let signature = key.sign_message(&build_message(&parts, &tokens, signature)?);
+        Ok(Self { parts, tokens, signature })
     }
 
     /// Whether `key` has signed this log for the inventory with `signature`.
     pub(super) fn is_authentic(&self, key: VerifyingKey, signature: &InventorySignature) -> bool {
-        let message = build_message(&self.parts, signature);
+        let message = build_message(&self.parts, &self.tokens, signature);
         message.is_ok_and(|message| key.verify_message(&message, self.signature).is_ok())
     }
 }
 
 fn build_message(
     parts: &PerPart<PartLog>,
+    tokens: &TokenHistory,
     signature: &InventorySignature,
 ) -> anyhow::Result<Vec<u8>> {
-    Ok([LOG_LABEL, &encode_record(&(parts, signature))?].concat())
+    Ok([LOG_LABEL, &encode_record(&(parts, tokens, signature))?].concat())
 }
 
 /// A signed inventory.
@@ -190,6 +201,12 @@ pub(super) struct Predecessor<'a> {
     pub(super) merged: &'a Inventory,
     /// `merged` with the claims.
     pub(super) enrolled: &'a Inventory,
+    /// The branches that `lost_shops` is from.
+    pub(super) lost_branches: Vec<Branch<'a>>,
+    /// Whether the store is known to be restored or rolled back.
+    pub(super) is_restored: bool,
+    /// Whether the commit rotates the policy key.
+    pub(super) is_key_retired: bool,
 }
 
 impl Predecessor<'_> {
@@ -228,12 +245,18 @@ impl LostShops {
         Some(self.0.get(name)?.1[part as usize]).filter(|sequence| *sequence > 0)
     }
 
-    /// Whether one of these changes is in `branch`.
-    pub(super) fn has_change_from(&self, branch: Branch<'_>) -> bool {
-        branch.iter_changes().any(|(shop, sequences)| {
-            let name = normalize_name(&shop.name);
-            PARTS.iter().any(|it| self.find_sequence(*it, &name) == Some(sequences[*it as usize]))
-        })
+    pub(super) fn has_listing(&self) -> bool {
+        self.iter_changes().any(|(_, sequences)| sequences[Part::Listing as usize] > 0)
+    }
+
+    pub(super) fn has_any_change<'a>(&self, mut changes: impl Iterator<Item = Change<'a>>) -> bool {
+        !self.is_empty()
+            && changes.any(|(shop, sequences)| {
+                let name = normalize_name(&shop.name);
+                PARTS
+                    .iter()
+                    .any(|it| self.find_sequence(*it, &name) == Some(sequences[*it as usize]))
+            })
     }
 
     /// Adds those of `changes` that `current` lacks.
@@ -261,16 +284,26 @@ impl LostShops {
         }
     }
 
-    /// Gives up the changes with which `inventory` would be invalid, as with a prefix in two shops.
-    pub(super) fn remove_conflicts(&mut self, inventory: &Inventory) {
+    /// Gives up the changes with which `inventory` would be invalid, as with a prefix in two shops,
+    /// or a shop with the name of a hub in `policy`.
+    pub(super) fn remove_conflicts(&mut self, inventory: &Inventory, policy: Option<&Policy>) {
         for _ in 0..=MAX_CONFLICT_COUNT {
             if self.is_empty() {
                 return;
             }
             let mut merged = inventory.clone();
             self.apply_to(&mut merged);
-            let Err(error) = merged.build_roster() else { return };
-            warn!("a change that a rollback of the store has lost must be repeated: {error}");
+            let Err(error) = merged.build_roster() else {
+                let error = policy.and_then(|policy| merged.check_against_policy(policy).err());
+                match error.and_then(|error| error.downcast::<GatewayConflict>().ok()) {
+                    Some(conflict) if self.remove_change(inventory, &conflict.name) => {
+                        warn!("{CONFLICT_MESSAGE}: {conflict}");
+                        continue;
+                    }
+                    _ => return,
+                }
+            };
+            warn!("{CONFLICT_MESSAGE}: {error}");
             let indexes = [error.index].into_iter().chain(error.other_index);
             let mut shops = indexes.filter_map(|index| merged.shops.get(index));
             if !shops.any(|shop| self.remove_change(inventory, &shop.name)) {

@@ -40,6 +40,8 @@ pub(super) struct InventoryCache {
     pub(super) verified: Option<Arc<VerifiedInventory>>,
     /// The identity of the copy on the disk, when it was last read or written.
     pub(super) copy_identity: Option<[u8; 8]>,
+    /// Why the last read did not use the store's inventory. Only a change is logged.
+    pub(super) warnings: Vec<String>,
 }
 
 /// The inventory as the store has it at one revision, unverified.

@@ -81,7 +81,7 @@ pub(super) struct PolicyState {
 
 impl PolicyState {
     /// Fails with [`RestoredStore`] if the store may lack a committed version.
-    fn check_integrity(&self) -> anyhow::Result<()> {
+    pub(super) fn check_integrity(&self) -> anyhow::Result<()> {
         let version = self.stored.as_ref().map(SignedPolicy::version);
         let error = anyhow::Error::new(RestoredStore(version.unwrap_or_default()));
         match (version, self.lost.as_ref().map(SignedPolicy::version)) {

@@ -15,7 +15,9 @@ use tracing::{debug, warn};
 use super::backend::Precondition;
 use super::claim::{Claim, Claims, merge_claims};
 use super::enrolled_inventory::EnrolledInventory;
-use super::inventory_merge::{Branch, ChangeLog, LostShops, MIN_SEQUENCE_STEP, Predecessor};
+use super::inventory_merge::{
+    Branch, ChangeLog, DerivedChanges, LostShops, MIN_SEQUENCE_STEP, Predecessor,
+};
 use super::inventory_patch::{InventoryCache, StoredInventory};
 use super::{
     INVENTORY_KEY, Inventory, POLICY_KEY, Store, encode_record, get_unix_time, retry_swap,
@@ -102,6 +104,25 @@ impl VerifiedInventory {
         Self { change_log: log.filter(is_authentic), ..self }
     }
 
+    /// Returns this inventory, with its log if that is authentic, if `key` or a successor has signed it.
+    fn verify_proof(mut self, key: VerifyingKey) -> Option<Self> {
+        let log = self.change_log.take();
+        self.is_signed_by(key).then(|| self.with_change_log(log, key))
+    }
+
+    /// Like [`verify_proof`](Self::verify_proof), for a `proof` by a key that this inventory has retired.
+    fn verify_retired_proof(&self, proof: Self) -> Option<Self> {
+        let retired_keys = self.get_key_chain().list_retired_keys();
+        let first_key = *retired_keys.first()?;
+        proof
+            .verify_proof(first_key)
+            .filter(|it| retired_keys.get(it.count_rotations()) == Some(&it.find_signer(first_key)))
+    }
+
+    fn count_rotations(&self) -> usize {
+        self.signature.as_ref().map_or(0, |it| it.key_chain.list_retired_keys().len())
+    }
+
     fn get_branch(&self) -> Branch<'_> {
         let (sequence, log) = (self.get_sequence(), self.change_log.as_ref());
         Branch { inventory: &self.inventory, sequence, log }
@@ -129,33 +150,60 @@ impl VerifiedInventory {
         self.lost_shops = lost_shops;
     }
 
-    /// Whether `other` has signed one of the lost changes or revocations.
+    /// The enrollments of `other` that no commit has signed. If a retired key has signed `other`, they
+    /// are the tokens that it has withdrawn instead, which can admit no device.
+    fn derive_changes(&self, other: &Self) -> DerivedChanges {
+        let (branch, other_branch) = (self.get_branch(), other.get_branch());
+        if other.signature == self.signature {
+            DerivedChanges::default()
+        } else if other.count_rotations() < self.count_rotations() {
+            branch.find_lost_withdrawals(other_branch, &self.claims)
+        } else {
+            branch.find_lost_enrollments(&self.lost_shops, other_branch, &other.claims)
+        }
+    }
+
+    /// Adds the result of [`derive_changes`](Self::derive_changes), and returns whether there is any.
+    fn add_derived_changes(&mut self, other: &Self) -> bool {
+        let changes = self.derive_changes(other);
+        let mut lost_shops = std::mem::take(&mut self.lost_shops);
+        lost_shops.add_changes(self.get_branch(), changes.iter_changes());
+        self.lost_shops = lost_shops;
+        self.lost_revocations.extend(&(&changes.revoked_keys - &self.inventory.revoked_keys));
+        changes.iter_changes().next().is_some()
+    }
+
+    /// Whether `other` proves one of the lost changes or revocations.
     fn has_lost_change_from(&self, other: &Self) -> bool {
-        other.signature != self.signature
-            && (!self.lost_revocations.is_disjoint(&other.inventory.revoked_keys)
-                || (!self.lost_shops.is_empty()
-                    && self.lost_shops.has_change_from(other.get_branch())))
+        if other.signature == self.signature
+            || (self.lost_shops.is_empty() && self.lost_revocations.is_empty())
+        {
+            return false;
+        }
+        let derived = self.derive_changes(other);
+        !self.lost_revocations.is_disjoint(&derived.revoked_keys)
+            || self.lost_shops.has_any_change(derived.iter_changes())
+            || (other.count_rotations() == self.count_rotations()
+                && (!self.lost_revocations.is_disjoint(&other.inventory.revoked_keys)
+                    || self.lost_shops.has_any_change(other.get_branch().iter_changes())))
     }
 
     /// Sets `lost_branches` to those of `candidates` that prove a lost change.
-    fn select_lost_branches<'a>(
-        &mut self,
-        candidates: impl Iterator<Item = &'a Self>,
-        policy_key: VerifyingKey,
-    ) {
-        let signer = self.find_signer(policy_key);
-        let mut branches: Vec<_> = candidates
-            .filter(|it| it.find_signer(policy_key) == signer && self.has_lost_change_from(it))
-            .collect();
+    fn select_lost_branches(&mut self, candidates: &[&Self]) {
+        let mut branches: Vec<_> =
+            candidates.iter().copied().filter(|it| self.has_lost_change_from(it)).collect();
         branches.sort_by_key(|it| std::cmp::Reverse(it.get_sequence()));
-        branches.dedup_by_key(|it| it.get_sequence());
-        let copy_signed_fields = |it: &Self| Self {
-            claims: it.claims.clone(),
-            change_log: it.change_log.clone(),
-            ..Self::new(it.inventory.clone(), it.signature.clone())
+        // Clients can know different claims of one inventory.
+        let merge_copies = |copies: &[&Self]| Self {
+            claims: copies[1..].iter().fold(copies[0].claims.clone(), |claims, copy| {
+                let other_claims = Vec::from_iter(copy.claims.values().copied());
+                merge_claims(&copies[0].inventory, &claims, &other_claims)
+            }),
+            change_log: copies[0].change_log.clone(),
+            ..Self::new(copies[0].inventory.clone(), copies[0].signature.clone())
         };
-        self.lost_branches =
-            branches.into_iter().take(MAX_LOST_BRANCH_COUNT).map(copy_signed_fields).collect();
+        let copies = branches.chunk_by(|first, second| first.signature == second.signature);
+        self.lost_branches = copies.take(MAX_LOST_BRANCH_COUNT).map(merge_copies).collect();
     }
 
     /// The inventory that must replace `proof` in the store, if any. The store has one proof, which is
@@ -166,7 +214,11 @@ impl VerifiedInventory {
         }
         let proof = proof.filter(|it| self.has_lost_change_from(it));
         let newest = self.lost_branches.first()?;
-        proof.is_none_or(|it| it.get_sequence() < newest.get_sequence()).then_some(newest)
+        let is_older = |proof: &Self| match proof.signature == newest.signature {
+            true => newest.claims.keys().any(|key| !proof.claims.contains_key(key)),
+            false => proof.get_sequence() < newest.get_sequence(),
+        };
+        proof.is_none_or(is_older).then_some(newest)
     }
 
     /// The inventory with its enrollments.
@@ -176,8 +228,10 @@ impl VerifiedInventory {
 
     pub(super) fn apply_claims(&self) -> EnrolledInventory {
         let mut enrolled = EnrolledInventory::new(self.merge_lost_changes(), &self.claims);
-        let rotation_count = self.get_key_chain().list_retired_keys().len() as u32;
-        enrolled.version = InventoryVersion { rotation_count, sequence: self.get_sequence() };
+        // Shops must prefer a merged listing. No commit has the number after another commit's.
+        let sequence = self.get_sequence().saturating_add(self.lost_shops.has_listing().into());
+        enrolled.version =
+            InventoryVersion { rotation_count: self.count_rotations() as u32, sequence };
         enrolled
     }
 
@@ -305,19 +359,16 @@ impl Store {
                 previous.saturating_add(MIN_SEQUENCE_STEP).max(get_unix_time().as_millis() as u64);
             let signature =
                 InventorySignature::new(next_key.unwrap_or(key), key_chain, sequence, &inventory)?;
-            let previous = match next_key {
-                Some(_) => Predecessor {
-                    branch: Branch { inventory: &inventory, sequence, log: None },
-                    lost_shops: &LostShops::default(),
-                    merged: &inventory,
-                    enrolled: &inventory,
-                },
-                None => Predecessor {
-                    branch: verified.get_branch(),
-                    lost_shops: &verified.lost_shops,
-                    merged: &verified.merge_lost_changes(),
-                    enrolled: &previous_inventory,
-                },
+            let lost_branches = (verified.lost_branches.iter())
+                .filter(|it| it.count_rotations() == verified.count_rotations());
+            let previous = Predecessor {
+                branch: verified.get_branch(),
+                lost_shops: &verified.lost_shops,
+                merged: &verified.merge_lost_changes(),
+                enrolled: &previous_inventory,
+                lost_branches: lost_branches.map(VerifiedInventory::get_branch).collect(),
+                is_restored: is_rejected || self.read_policy_state()?.check_integrity().is_err(),
+                is_key_retired: next_key.is_some(),
             };
             let log = ChangeLog::sign(next_key.unwrap_or(key), &previous, &inventory, &signature)?;
             let preconditions = self.read_claim_preconditions(&previous_inventory, &inventory)?;
@@ -373,58 +424,71 @@ impl Store {
         let stored = self.read_stored_inventory(cache)?;
         // The inventories whose changes count, besides the newest one.
         let mut others = Vec::new();
-        let (mut verified, mut is_rejected) = match (
-            self.verify_stored(&stored, known.as_deref()),
-            &known,
-        ) {
-            (Ok(older), Some(known)) if known.is_newer_than(&older, self.policy_key) => {
-                others.push(older);
-                (self.use_known_inventory(known, "it is an older one"), true)
-            }
-            (Ok(verified), _) => (verified, false),
-            (Err(error), Some(known)) => {
-                (self.use_known_inventory(known, &format!("{error:#}")), true)
-            }
-            (Err(error), None) => {
-                // Any hub can write an old proof, so a gateway waits for the operator's repair.
-                let proof = proof
-                    .as_ref()
-                    .filter(|it| self.is_operator && it.is_signed_by(self.policy_key));
-                let Some(proof) = proof else {
-                    return Err(error.context("the store's inventory is invalid"));
-                };
-                warn!(
+        let mut warnings = Vec::new();
+        let (mut verified, mut is_rejected) =
+            match (self.verify_stored(&stored, known.as_deref()), &known) {
+                (Ok(older), Some(known)) if known.is_newer_than(&older, self.policy_key) => {
+                    others.push(older);
+                    warnings.push(self.describe_rejection("it is an older one"));
+                    (VerifiedInventory::clone(known), true)
+                }
+                (Ok(verified), _) => (verified, false),
+                (Err(error), Some(known)) => {
+                    warnings.push(self.describe_rejection(&format!("{error:#}")));
+                    (VerifiedInventory::clone(known), true)
+                }
+                (Err(error), None) => {
+                    // Any hub can write an old proof, so a gateway waits for the operator's repair.
+                    let proof = proof.clone().filter(|_| self.is_operator);
+                    let Some(proof) = proof.and_then(|it| it.verify_proof(self.policy_key)) else {
+                        return Err(error.context("the store's inventory is invalid"));
+                    };
+                    warnings.push(format!(
                     "using another client's inventory, because the store's is invalid: {error:#}"
-                );
-                (proof.clone(), true)
-            }
-        };
+                ));
+                    (proof, true)
+                }
+            };
         if stored.is_restored && !is_rejected && verified.signature.is_some() {
             // A restore can skip the file of the policy, which decides whether the store serves.
             let precondition = Precondition::new(INVENTORY_KEY, stored.revision);
             self.backend.mark_restored(POLICY_KEY, &precondition)?;
         }
-        let proof = proof.filter(|it| it.is_signed_by(verified.find_signer(self.policy_key)));
+        let retired_proof = proof.clone().and_then(|it| verified.verify_retired_proof(it));
+        let proof = proof.and_then(|it| it.verify_proof(verified.find_signer(self.policy_key)));
         let mut proven_claims = Vec::new();
         if let Some(proof) = &proof {
             let mut other = VerifiedInventory { claims: Claims::new(), ..proof.clone() };
             proven_claims.extend(proof.claims.values());
             if proof.is_newer_than(&verified, self.policy_key) {
-                warn!("using another client's inventory, because the store has an older one");
+                let warning =
+                    "using another client's inventory, because the store has an older one";
+                warnings.push(warning.to_owned());
                 std::mem::swap(&mut verified, &mut other);
                 is_rejected = true;
             }
             others.push(other);
         }
+        if cache.warnings != warnings {
+            warnings.iter().for_each(|warning| warn!("{warning}"));
+            cache.warnings = warnings;
+        }
         for other in known.as_deref().into_iter().chain(&others) {
             verified.add_lost_shops(other, self.policy_key);
         }
-        verified.lost_shops.remove_conflicts(&verified.inventory);
+        self.remove_conflicts(&mut verified)?;
         let merged = verified.merge_lost_changes();
         let stored_claims = self.read_claims(&merged)?;
         let known_claims = known.as_ref().map(|known| known.claims.clone()).unwrap_or_default();
         let new_claims = [&stored_claims[..], &proven_claims].concat();
         verified.claims = merge_claims(&merged, &known_claims, &new_claims);
+        let proof = proof.or(retired_proof);
+        let known_branches = known.iter().flat_map(|it| it.lost_branches.iter().chain([&**it]));
+        let branches: Vec<_> = known_branches.chain(&proof).collect();
+        if branches.iter().filter(|it| verified.add_derived_changes(it)).count() > 0 {
+            self.remove_conflicts(&mut verified)?;
+            verified.claims = merge_claims(&verified.merge_lost_changes(), &verified.claims, &[]);
+        }
         // A claim that came after its token's removal must revoke no key.
         if verified.claims.keys().any(|token_key| !known_claims.contains_key(token_key))
             && self.backend.read_revision(INVENTORY_KEY)? != stored.revision
@@ -440,8 +504,7 @@ impl Store {
                 verified.add_revocations(&known.build_inventory().revoked_keys);
             }
         }
-        let known_branches = known.iter().flat_map(|it| it.lost_branches.iter().chain([&**it]));
-        verified.select_lost_branches(known_branches.chain(&proof), self.policy_key);
+        verified.select_lost_branches(&branches);
         if let Some(next_proof) = verified.find_next_proof(proof.as_ref(), is_rejected)
             && let Err(error) = self.write_inventory_proof(next_proof)
         {
@@ -453,10 +516,17 @@ impl Store {
         Ok(Some(InventoryState { verified, stored, stored_claims, is_rejected, has_proof }))
     }
 
-    fn use_known_inventory(&self, known: &VerifiedInventory, cause: &str) -> VerifiedInventory {
+    fn describe_rejection(&self, cause: &str) -> String {
         let path = self.inventory_copy_path.display();
-        warn!("using {path}, because the store's inventory is invalid: {cause}");
-        known.clone()
+        format!("using {path}, because the store's inventory is invalid: {cause}")
+    }
+
+    fn remove_conflicts(&self, verified: &mut VerifiedInventory) -> anyhow::Result<()> {
+        if !verified.lost_shops.is_empty() {
+            let policy = self.find_policy()?.and_then(|it| it.verify(&self.policy_key).ok());
+            verified.lost_shops.remove_conflicts(&verified.inventory, policy.as_ref());
+        }
+        Ok(())
     }
 
     /// Writes the claims that this client has verified, and that the store has lost since.

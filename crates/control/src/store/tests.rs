@@ -320,7 +320,12 @@ fn merge_undoes_no_enrollment_or_revocation() {
     use ShopEvent::{Commit, Enroll, Import, IssueToken, Revoke};
     let enrolled = |seed| Identity::Enrolled(create_device_key(seed));
     // The events before the snapshot and in each branch, the identity, and the count of unused tokens.
-    let cases: [([&[ShopEvent]; 3], _, _); 11] = [
+    let cases: [([&[ShopEvent]; 3], _, _); 16] = [
+        ([&[Import], &[IssueToken(1), Enroll(1)], &[IssueToken(2)]], enrolled(1), 1),
+        ([&[Import], &[IssueToken(1), Enroll(1)], &[IssueToken(2), IssueToken(3)]], enrolled(1), 1),
+        ([&[Import], &[IssueToken(1), Enroll(1)], &[IssueToken(2), Enroll(2)]], enrolled(2), 0),
+        ([&[Import], &[IssueToken(1), Enroll(1)], &[Revoke, IssueToken(2)]], Identity::Pending, 1),
+        ([&[Import, IssueToken(1)], &[IssueToken(2)], &[Enroll(1)]], Identity::Pending, 1),
         ([&[Import, Revoke], &[IssueToken(1)], &[Commit]], Identity::Pending, 1),
         ([&[Import], &[Revoke], &[IssueToken(1)]], Identity::Pending, 1),
         (
@@ -407,6 +412,142 @@ fn revocation_that_restores_the_signed_value_overrides_a_lost_token() {
     for client in [&first, &second] {
         assert_eq!(client.read_inventory().unwrap().shops[0].token, None);
     }
+}
+
+/// Writes `inventory` as the proof, with a claim of the token with `seed`, as a stolen hub can.
+fn present_claim(hub: &Store, inventory: &signed_inventory::VerifiedInventory, seed: u8) {
+    let mut proof = inventory.clone();
+    let claim = Claim::new(&SigningKey::from_seed([seed; 32]), create_device_key(seed));
+    proof.claims.insert(claim.token_key, claim);
+    hub.write_inventory_proof(&proof).unwrap();
+}
+
+#[test]
+fn claim_in_a_proof_counts_only_if_no_intact_store_has_withdrawn_its_token() {
+    let enrolled = |seed| Identity::Enrolled(create_device_key(seed));
+    for (is_restored, is_replaced_again, expected) in
+        [(false, false, enrolled(1)), (true, false, enrolled(2)), (true, true, enrolled(1))]
+    {
+        let directory = TempDir::new().unwrap();
+        let [operator, hub] = ["operator", "hub"].map(|it| open_store(&directory, it));
+        apply_event(&operator, ShopEvent::Import);
+        let roll_back = take_snapshot(&directory);
+        for event in [ShopEvent::IssueToken(1), ShopEvent::Enroll(1), ShopEvent::IssueToken(2)] {
+            apply_event(&operator, event);
+        }
+        let inventory = hub.read_inventory_state().unwrap().verified;
+        if is_restored {
+            roll_back();
+        }
+        apply_event(&operator, ShopEvent::IssueToken(3));
+        apply_event(
+            &operator,
+            if is_replaced_again { ShopEvent::IssueToken(4) } else { ShopEvent::Commit },
+        );
+        present_claim(&hub, &inventory, 2);
+        let merged = open_store(&directory, "new-hub").read_inventory().unwrap();
+        assert_eq!(merged.shops[0].identity, expected);
+        assert_eq!(merged.revoked_keys.contains(&create_device_key(1)), expected == enrolled(2));
+    }
+}
+
+#[test]
+fn unsigned_enrollments_of_different_hubs_reach_every_client() {
+    let directory = TempDir::new().unwrap();
+    let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+    change_inventory(&first, |_| ());
+    let roll_back = take_snapshot(&directory);
+    let token_keys = commit_shops(&first, 2);
+    let hubs = ["hub-1", "hub-2"].map(|it| open_store(&directory, it));
+    for (seed, (hub, token_key)) in (10..).zip(hubs.iter().zip(&token_keys)) {
+        hub.record_claim(&mut None, &Claim::new(token_key, create_device_key(seed)), &[]).unwrap();
+        hub.backend.delete_range(CLAIM_PREFIX, "~").unwrap();
+    }
+    let mut shops = first.read_inventory().unwrap().shops;
+    roll_back();
+    for (seed, shop) in (20..).zip(&mut shops) {
+        shop.identity = Identity::Pending;
+        shop.token.as_mut().unwrap().public_key = [seed; 32];
+    }
+    std::thread::sleep(Duration::from_millis(5));
+    change_inventory(&second, |inventory| inventory.shops.clone_from(&shops));
+    hubs.iter().for_each(|hub| drop(hub.read_inventory().unwrap()));
+    let expected = [10, 11].map(|seed| Identity::Enrolled(create_device_key(seed)));
+    assert_eq!(list_identities(&open_store(&directory, "new-hub")), expected);
+}
+
+#[test]
+fn retired_key_withdraws_only_tokens_from_before_the_rotation() {
+    use ShopEvent::{Commit, Enroll, Import, IssueToken, Revoke};
+    let next_key = SigningKey::from_seed([99; 32]);
+    // The lost events, the identity, and the count of unused tokens.
+    let cases: [(&[ShopEvent], _, _); 4] = [
+        (&[Revoke], Identity::Pending, 0),
+        (&[IssueToken(2)], Identity::Pending, 0),
+        (&[Commit], Identity::Pending, 1),
+        (&[Enroll(1), Commit], Identity::Enrolled(create_device_key(1)), 0),
+    ];
+    for (events, identity, token_count) in cases {
+        let directory = TempDir::new().unwrap();
+        let [first, second, hub] = ["first", "second", "hub"].map(|it| open_store(&directory, it));
+        [Import, IssueToken(1)].into_iter().for_each(|event| apply_event(&first, event));
+        let roll_back = take_snapshot(&directory);
+        events.iter().for_each(|event| apply_event(&first, *event));
+        let lost = hub.read_inventory_state().unwrap().verified;
+        roll_back();
+        std::thread::sleep(Duration::from_millis(5));
+        second.rotate_key(&create_policy_key(), &next_key).unwrap();
+        let policy_key = next_key.derive_verifying_key();
+        let second = Store { policy_key, ..open_store(&directory, "second") };
+        for client in [&hub, &open_store(&directory, "new-hub"), &second] {
+            let inventory = client.read_inventory().unwrap();
+            let actual = (inventory.shops[0].identity, inventory.iter_unused_tokens().count());
+            assert_eq!(actual, (identity, token_count), "{events:?}");
+        }
+        let token = EnrollmentToken { public_key: [3; 32], expires_at: u64::MAX, is_used: false };
+        second.update_inventory(&next_key, |it| Ok(it.shops[0].token.replace(token))).unwrap();
+        hub.write_inventory_proof(&lost).unwrap();
+        assert_eq!(hub.read_inventory().unwrap().shops[0].token, Some(token));
+    }
+}
+
+#[test]
+fn merged_listing_has_a_version_between_those_of_two_commits() {
+    let directory = TempDir::new().unwrap();
+    let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+    let read_version = |client: &Store| {
+        client.read_inventory_state().unwrap().verified.apply_claims().version.sequence
+    };
+    apply_event(&first, ShopEvent::Import);
+    let roll_back = take_snapshot(&directory);
+    change_inventory(&first, |inventory| inventory.shops[0].group = "first".to_owned());
+    roll_back();
+    apply_event(&second, ShopEvent::Commit);
+    let [unmerged, merged] = [&second, &first].map(read_version);
+    change_inventory(&second, |_| ());
+    assert!(unmerged < merged && merged < read_version(&first));
+}
+
+#[test]
+fn merge_adds_no_shop_with_the_name_of_a_hub() {
+    let directory = TempDir::new().unwrap();
+    let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+    apply_event(&first, ShopEvent::Import);
+    let roll_back = take_snapshot(&directory);
+    change_inventory(&first, |inventory| {
+        add_shop(inventory, "oslo", "10.2.0.0/24", 2);
+        add_shop(inventory, "kept", "10.3.0.0/24", 3);
+    });
+    roll_back();
+    apply_event(&second, ShopEvent::Commit);
+    let key = create_device_key(9);
+    let text = format!(
+        "schema = 1\n[[hub]]\nname = 'oslo'\nkey = '{key}'\naddresses = ['192.0.2.1:4500']"
+    );
+    second.push_policy(&create_policy_key(), &text, PushOptions::default()).unwrap();
+    apply_event(&first, ShopEvent::Revoke);
+    let names = second.read_inventory().unwrap().shops.into_iter().map(|shop| shop.name);
+    assert_eq!(names.collect::<Vec<_>>(), ["shop", "kept"]);
 }
 
 #[test]
