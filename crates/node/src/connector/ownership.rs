@@ -197,7 +197,12 @@ impl Connector {
     pub fn is_connection_unique(&mut self, now: Timestamp, key: LookupKey) -> Option<bool> {
         self.join_pool(now);
         let Some(shop) = self.find_shop(key) else { return Some(true) };
-        let lookup = self.ownership.as_ref()?.lookups.find_lookup(&key);
+        let lookups = &mut self.ownership.as_mut()?.lookups;
+        if key.kind == LookupKind::Handshake && lookups.is_syn_answered(key) {
+            lookups.close_lookup(key);
+            return Some(false);
+        }
+        let lookup = lookups.find_lookup(&key);
         let started_at = lookup.and_then(|lookup| lookup.started_at).unwrap_or(now);
         let (headers, own_claim) = (key.build_headers(0), Claim::default());
         let attempt =
@@ -284,6 +289,9 @@ impl Connector {
         let LookupAttempt { key, shop, own_claim, started_at, .. } = *attempt;
         let ownership = self.ownership.as_mut().ok_or(DropCause::NoRoute)?;
         let was_held = packet.hop.held_at.is_some();
+        if key.kind == LookupKind::Syn && !was_held {
+            ownership.lookups.record_syn(key, packet.received_at);
+        }
         let is_queued = ownership.lookups.find_lookup(&key).is_some_and(|it| it.has_packets());
         // A packet from another shop appears in the worker of that shop.
         let verdict = if is_queued && !was_held {
@@ -381,6 +389,11 @@ impl Connector {
         presence: FlowPresence,
     ) -> Claim {
         let mut claim = Claim { presence, ..Claim::default() };
+        if key.kind == LookupKind::Handshake
+            && self.ownership.as_ref().is_some_and(|it| it.lookups.is_syn_answered(key))
+        {
+            claim.presence = FlowPresence::Open;
+        }
         if !matches!(key.kind, LookupKind::Datagram | LookupKind::Syn) {
             return claim;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use nestgate_wire::{DropCause, GatewayId, SpareCapacity, Timestamp};
 
 use crate::claim::{Claim, LookupKey, LookupKind};
-use crate::{Event, PoolHop};
+use crate::{Event, PacketHeaders, PacketKind, PoolHop};
 
 /// The most lookups. A full table forgets those for which nothing waits, and those of stray TCP
 /// packets that wait for a failed connector. It does so at most once in [`EVICTION_INTERVAL`].
@@ -44,6 +44,8 @@ pub(super) struct Lookup {
     /// The start of a lookup that has no packet.
     pub(super) started_at: Option<Timestamp>,
     used_at: Timestamp,
+    /// For TCP segments: when the latest SYN with their addresses arrived.
+    syn_at: Timestamp,
     packets: VecDeque<HeldPacket>,
     held_bytes: usize,
     /// While it waits for an answer, its entry in `timers`.
@@ -139,6 +141,25 @@ impl LookupTable {
             lookup.packets.push_back(packet);
         }
         Ok(())
+    }
+
+    /// Records a SYN. The held segments with its addresses belong to an earlier connection.
+    pub(super) fn record_syn(&mut self, key: LookupKey, received_at: Timestamp) {
+        if let Some(lookup) = self.lookups.get_mut(&LookupKey { kind: LookupKind::Segment, ..key })
+        {
+            lookup.syn_at = lookup.syn_at.max(received_at);
+        }
+    }
+
+    /// Whether a held segment with the addresses of `key` has followed the latest SYN. Its sender
+    /// then has a SYN-ACK, from a connector that may be unreachable.
+    pub(super) fn is_syn_answered(&self, key: LookupKey) -> bool {
+        self.lookups.get(&LookupKey { kind: LookupKind::Segment, ..key }).is_some_and(|lookup| {
+            let later = lookup.packets.iter().filter(|it| it.received_at > lookup.syn_at);
+            later
+                .filter_map(|packet| PacketHeaders::parse(&packet.bytes))
+                .any(|headers| headers.kind == PacketKind::Data)
+        })
     }
 
     /// Makes a lookup wait until `retry_at`, or until an answer arrives.

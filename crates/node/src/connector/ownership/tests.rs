@@ -163,6 +163,28 @@ fn held_packets_return_in_order_and_wait_behind_the_first() {
 }
 
 #[test]
+fn held_segment_proves_an_answer_unless_a_syn_has_followed_it() {
+    let (mut table, key) = (LookupTable::default(), build_key(1));
+    let handshake = LookupKey { kind: LookupKind::Handshake, ..key };
+    let make_time = |millis| Timestamp::ZERO + Duration::from_millis(millis);
+    let hold_segment = |table: &mut LookupTable, millis| {
+        let mut bytes = Vec::new();
+        let builder = etherparse::PacketBuilder::ipv4([10, 0, 0, 1], [10, 1, 0, 1], 64);
+        builder.tcp(1, 1, 7, 100).ack(9).write(&mut bytes, &[]).unwrap();
+        let packet = HeldPacket { bytes, received_at: make_time(millis), hop: PoolHop::default() };
+        table.open_lookup(make_time(millis), key).unwrap();
+        table.hold_packet(key, packet, false).unwrap();
+    };
+    assert!(!table.is_syn_answered(handshake));
+    hold_segment(&mut table, 1);
+    assert!(table.is_syn_answered(handshake));
+    table.record_syn(LookupKey { kind: LookupKind::Syn, ..key }, make_time(2));
+    assert!(!table.is_syn_answered(handshake));
+    hold_segment(&mut table, 3);
+    assert!(table.is_syn_answered(handshake));
+}
+
+#[test]
 fn stray_segments_that_fill_the_table_give_way_to_a_new_flow() {
     let mut table = LookupTable::default();
     assert!((0..=u16::MAX).all(|port| hold_packet(&mut table, port, vec![0; 40], false)));
