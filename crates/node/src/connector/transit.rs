@@ -51,6 +51,16 @@ impl Connector {
         self.ownership.iter().flat_map(|it| it.pool.iter_members_without_lookups()).collect()
     }
 
+    /// Whether `id` names this connector in its pool.
+    pub fn has_id(&self, id: GatewayId) -> bool {
+        self.ownership.as_ref().is_some_and(|it| it.pool.get_id() == id)
+    }
+
+    /// Whether a hub has reported the exit of the latest process of the connector `id`.
+    pub fn has_member_exited(&self, id: GatewayId) -> bool {
+        !self.has_id(id) && self.ownership.as_ref().is_some_and(|it| it.pool.has_exited(id))
+    }
+
     /// The bytes of a stream that its shop has acknowledged. The end of stream counts as one.
     pub fn get_acknowledged_length(&mut self, flow: FlowHandle) -> Option<u64> {
         let (flows, id) = self.sessions.find_flow_mut(flow)?;

@@ -244,9 +244,9 @@ impl Streams {
         let Some(index) = self.indexes.remove(&flow) else { return };
         let stream = self.streams.remove(index);
         if let Some(transit) = stream.transit {
-            self.transits.remove_stream(flow, transit.end);
-            let is_reset = end != Some(FlowEnd::Finished);
-            self.transits.record_closed(get_time(), ClosedTransit { end: transit.end, is_reset });
+            let closed =
+                ClosedTransit { end: transit.end, is_reset: end != Some(FlowEnd::Finished) };
+            self.transits.close_stream(get_time(), flow, closed);
         }
         // After a failed upgrade, the new process can still hold the socket. epoll would then report
         // its errors for the next stream with this index.

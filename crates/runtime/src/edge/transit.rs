@@ -27,9 +27,10 @@ impl EdgeSockets {
     }
 
     pub(super) fn maintain_transits(&mut self, edge: &mut impl Edge) {
-        self.tcp.streams.transits.silent_connectors = downcast_connector(edge)
-            .map(|it| it.list_members_without_transit_messages())
-            .unwrap_or_default();
+        let Some(connector) = downcast_connector(edge) else { return };
+        let streams = &mut self.tcp.streams;
+        streams.transits.silent_connectors = connector.list_members_without_transit_messages();
+        streams.reset_orphaned_transits(|id| connector.has_member_exited(id));
     }
 
     fn deliver_transit_message(
@@ -39,7 +40,14 @@ impl EdgeSockets {
         hop: PoolHop,
     ) {
         let get_acknowledged_length = |flow| connector.get_acknowledged_length(flow);
-        if !self.tcp.streams.handle_transit_message(message, hop.sender, get_acknowledged_length) {
+        if self.tcp.streams.handle_transit_message(message, hop.sender, get_acknowledged_length) {
+            return;
+        }
+        // A passed message arrives at the worker that serves the recipient's shop.
+        if hop.sender.is_some() && message.expected_connector.is_some_and(|it| connector.has_id(it))
+        {
+            self.tcp.streams.transits.report_missing_end(message.recipient);
+        } else {
             let address = message.recipient.tuple.source.ip();
             connector.pass_transit_message(get_time(), address, &message.encode(), hop);
         }

@@ -4,7 +4,7 @@
 //! connectors. A TCP acknowledgement there proves only that a connector has the bytes. Each transit
 //! stream therefore queries the other for what its shop has acknowledged.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use socket2::{Socket, TcpKeepalive};
 
-use super::{State, Streams};
+use super::{State, Stream, Streams};
 use crate::socket::to_ip_address;
 
 /// Starts each message. No IP packet starts with it.
@@ -37,12 +37,12 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_retries(127);
 
 /// Identifies one end of a connection between transit sockets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(in crate::edge) struct TransitEnd {
     /// The source is this end's address, which belongs to the shop of its flow.
     pub(in crate::edge) tuple: FlowTuple,
     /// The sequence number of the SYN, which tells successive connections apart. A stream from a
-    /// release that did not record it has none.
+    /// release that did not record it has none, until the other end's first message.
     sequence_number: Option<u32>,
 }
 
@@ -55,6 +55,8 @@ pub(in crate::edge) struct TransitMessage {
     /// Whether the sender's flow has ended with a reset. After both FINs, TCP can no longer say so.
     /// In a query: whether its shop's application has reset, and the remaining bytes still follow.
     is_reset: bool,
+    /// In a query: the connector from which the recipient has last sent a message.
+    pub(in crate::edge) expected_connector: Option<GatewayId>,
 }
 
 /// A connection whose stream is gone, and which still answers.
@@ -101,8 +103,8 @@ pub(in crate::edge) struct TransitTable {
     pub(in crate::edge) outgoing: Vec<TransitMessage>,
     /// A tuple has several while a stream outlasts its TCP connection.
     flows: FxHashMap<FlowTuple, Vec<FlowHandle>>,
-    /// The latest closed connection of each tuple, and when it expires.
-    closed: FxHashMap<FlowTuple, (ClosedTransit, Timestamp)>,
+    /// The closed connections, and when they expire.
+    closed: BTreeMap<TransitEnd, (ClosedTransit, Timestamp)>,
     /// The same, oldest first. It can hold replaced entries.
     closed_order: VecDeque<(ClosedTransit, Timestamp)>,
 }
@@ -119,6 +121,15 @@ impl TransitEnd {
 }
 
 impl TransitMessage {
+    fn new_query(sender: TransitEnd) -> Self {
+        let recipient = sender.reverse();
+        Self { recipient, acknowledged_length: None, is_reset: false, expected_connector: None }
+    }
+
+    fn new_answer(sender: TransitEnd, acknowledged_length: u64) -> Self {
+        Self { acknowledged_length: Some(acknowledged_length), ..Self::new_query(sender) }
+    }
+
     pub(in crate::edge) fn encode(&self) -> Vec<u8> {
         let mut bytes = vec![MESSAGE_TAG];
         encode_record(self, &mut bytes);
@@ -128,6 +139,13 @@ impl TransitMessage {
     /// `None` for an IP packet.
     pub(in crate::edge) fn parse(bytes: &[u8]) -> Option<Self> {
         split_record(bytes.strip_prefix(&[MESSAGE_TAG])?).ok()?.0
+    }
+}
+
+impl ClosedTransit {
+    fn build_answer(self) -> TransitMessage {
+        let length = if self.is_reset { 0 } else { u64::MAX };
+        TransitMessage { is_reset: self.is_reset, ..TransitMessage::new_answer(self.end, length) }
     }
 }
 
@@ -184,9 +202,17 @@ impl Transit {
             let limit = if self.can_be_silent(table) { ANSWER_TIMEOUT } else { CONTACT_TIMEOUT };
             self.silence =
                 Some(self.silence.map_or(Duration::ZERO, |it| (it + interval).min(limit)));
-            table.queue_query(self.end, self.is_aborted);
+            table.outgoing.push(TransitMessage {
+                is_reset: self.is_aborted,
+                expected_connector: self.get_other_connector(),
+                ..TransitMessage::new_query(self.end)
+            });
         }
         self.silence < Some(CONTACT_TIMEOUT)
+    }
+
+    fn get_other_connector(&self) -> Option<GatewayId> {
+        if let Location::Connector(id) = self.other_end { Some(id) } else { None }
     }
 
     /// Whether the other end can be on a connector that answers no queries.
@@ -230,16 +256,23 @@ impl TransitTable {
     pub(super) fn insert_stream(&mut self, flow: FlowHandle, end: TransitEnd) -> Box<Transit> {
         self.flows.entry(end.tuple).or_default().push(flow);
         // The query and its answer tell both ends each other's location before any byte depends on it.
-        self.queue_query(end, false);
+        self.outgoing.push(TransitMessage::new_query(end));
         Box::new(Transit::new(end))
     }
 
-    fn queue_query(&mut self, sender: TransitEnd, is_reset: bool) {
-        let recipient = sender.reverse();
-        self.outgoing.push(TransitMessage { recipient, acknowledged_length: None, is_reset });
+    /// Answers a query whose recipient this worker has lost, for example with its previous process.
+    pub(in crate::edge) fn report_missing_end(&mut self, end: TransitEnd) {
+        self.outgoing.push(ClosedTransit { end, is_reset: true }.build_answer());
     }
 
-    pub(super) fn remove_stream(&mut self, flow: FlowHandle, end: TransitEnd) {
+    pub(super) fn close_stream(&mut self, now: Timestamp, flow: FlowHandle, closed: ClosedTransit) {
+        let end = closed.end;
+        self.record_closed(now, closed);
+        // This process can exit before the next query. Without a sequence number, the answer could
+        // reach a later connection.
+        if !closed.is_reset && end.sequence_number.is_some() {
+            self.outgoing.push(closed.build_answer());
+        }
         let flows = self.flows.entry(end.tuple).or_default();
         flows.retain(|other| *other != flow);
         if flows.is_empty() {
@@ -248,11 +281,18 @@ impl TransitTable {
     }
 
     pub(in crate::edge) fn record_closed(&mut self, now: Timestamp, closed: ClosedTransit) {
-        self.closed.insert(closed.end.tuple, (closed, now + CONTACT_TIMEOUT));
+        self.closed.insert(closed.end, (closed, now + CONTACT_TIMEOUT));
         self.closed_order.push_back((closed, now + CONTACT_TIMEOUT));
         if self.closed_order.len() > MAX_CLOSED_COUNT {
             self.remove_oldest_closed(Timestamp::MAX);
         }
+    }
+
+    /// The connection that `end` names, or else the latest that it can be.
+    fn find_closed(&self, end: TransitEnd) -> Option<ClosedTransit> {
+        let last = TransitEnd { sequence_number: end.sequence_number.or(Some(u32::MAX)), ..end };
+        let entries = self.closed.range(end..=last).map(|(_, entry)| *entry);
+        entries.max_by_key(|(_, expires_at)| *expires_at).map(|(closed, _)| closed)
     }
 
     pub(in crate::edge) fn list_closed(&self) -> Vec<ClosedTransit> {
@@ -262,7 +302,6 @@ impl TransitTable {
     pub(in crate::edge) fn remove_expired(&mut self, now: Timestamp) {
         while self.remove_oldest_closed(now) {}
         self.flows.release_spare_capacity();
-        self.closed.release_spare_capacity();
         self.closed_order.release_spare_capacity();
     }
 
@@ -270,14 +309,39 @@ impl TransitTable {
     fn remove_oldest_closed(&mut self, now: Timestamp) -> bool {
         let oldest = self.closed_order.pop_front_if(|(_, expires_at)| *expires_at <= now);
         let Some(entry @ (closed, _)) = oldest else { return false };
-        if self.closed.get(&closed.end.tuple) == Some(&entry) {
-            self.closed.remove(&closed.end.tuple);
+        if self.closed.get(&closed.end) == Some(&entry) {
+            self.closed.remove(&closed.end);
         }
         true
     }
 }
 
+impl Stream {
+    /// After the other end's FIN, TCP may be unable to report that its flow is gone.
+    fn handle_transit_reset(&mut self) {
+        if self.is_input_closed && self.state == State::Established {
+            self.state = State::Failed { is_end_reliable: true };
+        }
+    }
+}
+
 impl Streams {
+    /// Resets the streams that wait for an answer from a connector that `has_exited`.
+    pub(in crate::edge) fn reset_orphaned_transits(
+        &mut self,
+        has_exited: impl Fn(GatewayId) -> bool,
+    ) {
+        for flow in self.transits.flows.values().flatten() {
+            let stream = &mut self.streams[self.indexes[flow]];
+            let waiting =
+                stream.transit.as_ref().filter(|it| it.acknowledged_length < stream.written);
+            // A waiting stream has a timer, which gives it a turn.
+            if waiting.and_then(|it| it.get_other_connector()).is_some_and(&has_exited) {
+                stream.handle_transit_reset();
+            }
+        }
+    }
+
     /// Takes `message` and returns true, if its recipient is in this worker. `get_acknowledged_length`
     /// gives what the shop of a flow has acknowledged.
     pub(in crate::edge) fn handle_transit_message(
@@ -286,26 +350,32 @@ impl Streams {
         sender: Option<GatewayId>,
         get_acknowledged_length: impl FnOnce(FlowHandle) -> Option<u64>,
     ) -> bool {
-        let TransitMessage { recipient, acknowledged_length, is_reset } = message;
-        let is_recipient = |flow: &FlowHandle| {
-            let transit = &self.streams[self.indexes[flow]].transit;
-            transit.as_ref().is_some_and(|it| it.end.is_same_connection(recipient))
-        };
-        let flows = self.transits.flows.get(&recipient.tuple);
-        let flow = flows.and_then(|flows| flows.iter().copied().find(is_recipient));
+        let TransitMessage { recipient, acknowledged_length, is_reset, .. } = message;
+        let closed = self.transits.find_closed(recipient);
+        let is_closed = recipient.sequence_number.is_some() && closed.is_some();
+        let flows = self.transits.flows.get(&recipient.tuple).into_iter().flatten();
+        let ends = flows.filter_map(|flow| {
+            Some((*flow, self.streams[self.indexes[flow]].transit.as_ref()?.end))
+        });
+        // An end without a sequence number matches any connection, so an exact match goes first.
+        let flow = ends
+            .filter(|(_, end)| {
+                *end == recipient || (!is_closed && end.is_same_connection(recipient))
+            })
+            .min_by_key(|(_, end)| *end != recipient)
+            .map(|(flow, _)| flow);
         if let Some(transit) = flow.and_then(|it| self.streams[self.indexes[&it]].transit.as_mut())
         {
+            transit.end.sequence_number = transit.end.sequence_number.or(recipient.sequence_number);
             transit.other_end = sender.map_or(Location::ThisWorker, Location::Connector);
             transit.has_pending_abort |= is_reset && acknowledged_length.is_none();
         }
-        let closed = self.transits.closed.get(&recipient.tuple).map(|(closed, _)| *closed);
-        let closed = closed.filter(|closed| closed.end.is_same_connection(recipient));
-        let (acknowledged_length, is_reset) = match (flow, closed, acknowledged_length) {
+        let answer = match (flow, closed, acknowledged_length) {
             (Some(flow), _, Some(length)) => {
                 let stream = &mut self.streams[self.indexes[&flow]];
                 stream.transit.iter_mut().for_each(|transit| transit.handle_answer(length));
-                if is_reset && stream.is_input_closed && stream.state == State::Established {
-                    stream.state = State::Failed { is_end_reliable: true };
+                if is_reset {
+                    stream.handle_transit_reset();
                 }
                 self.schedule_flow(flow);
                 return true;
@@ -314,17 +384,49 @@ impl Streams {
                 if is_reset {
                     self.schedule_flow(flow);
                 }
-                (get_acknowledged_length(flow).unwrap_or(0), false)
+                TransitMessage::new_answer(recipient, get_acknowledged_length(flow).unwrap_or(0))
             }
-            (None, Some(ClosedTransit { is_reset: true, .. }), None) => (0, true),
-            (None, Some(_), None) => (u64::MAX, false),
+            (None, Some(closed), None) => ClosedTransit { end: recipient, ..closed }.build_answer(),
+            (None, Some(_), Some(_)) if is_closed => return true,
             (None, ..) => return false,
         };
-        self.transits.outgoing.push(TransitMessage {
-            recipient: recipient.reverse(),
-            acknowledged_length: Some(acknowledged_length),
-            is_reset,
-        });
+        self.transits.outgoing.push(answer);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_end(sequence_number: u32) -> TransitEnd {
+        let (source, destination) = (([10, 1, 0, 1], 1).into(), ([10, 2, 0, 1], 2).into());
+        TransitEnd {
+            tuple: FlowTuple { source, destination },
+            sequence_number: Some(sequence_number),
+        }
+    }
+
+    #[test]
+    fn each_closed_connection_of_a_tuple_keeps_its_answer() {
+        let poll = mio::Poll::new().unwrap();
+        let mut streams = Streams::new(poll.registry().try_clone().unwrap());
+        for (sequence_number, is_reset) in [(7, false), (8, true)] {
+            let closed = ClosedTransit { end: build_end(sequence_number), is_reset };
+            streams.transits.record_closed(Timestamp::ZERO, closed);
+        }
+        let answers = [7, 8, 9].map(|sequence_number| {
+            let query = TransitMessage::new_query(build_end(sequence_number).reverse());
+            streams.handle_transit_message(query, None, |_| None);
+            streams.transits.outgoing.pop().map(|it| (it.acknowledged_length, it.is_reset))
+        });
+        assert_eq!(answers, [Some((Some(u64::MAX), false)), Some((Some(0), true)), None]);
+    }
+
+    #[test]
+    fn finished_end_answers_without_a_query() {
+        let (mut table, end) = (TransitTable::default(), build_end(7));
+        table.close_stream(Timestamp::ZERO, FlowHandle(1), ClosedTransit { end, is_reset: false });
+        assert_eq!(table.outgoing, [TransitMessage::new_answer(end, u64::MAX)]);
     }
 }
