@@ -38,12 +38,17 @@ before it is replaced, shops learn of the exit only from the restart or after 30
 
 ## Tests
 
-`pool-5` has one connector. `pool-3` has two, and hubs without a TCP listener. `connectors-5` shows that a kill is still
-recognized.
+`pool-5` has one connector. `pool-8` has two, and `pool-3` also has hubs without a TCP listener. `connectors-5` shows that a
+kill is still recognized.
 
-## A regression
+## Two regressions
 
 A hub that had lost the connection to a reset kept waiting for its FIN, and never reported the exit (`reopen-4`, found by
 an independent model tester). A tunnel that works after the loss shows that the fault concerned only TCP, so the errors and
-the silence then decide again. The FIN of a connector that is killed during a partition still arrives only at its next
-retransmission, up to as long after the partition as that lasted.
+the silence then decide again.
+
+The FIN of a connector that was killed during a partition arrived only at its next retransmission: 10.7 s after a partition
+of 16 s (`pool-10`). The socket now sets `TCP_RTO_MAX_MS` to 1 s, and the case measures 2.2 s. That option alone would make
+the kernel abandon the closed socket within seconds, so `TCP_USER_TIMEOUT` keeps it for the 70 s for which the hub keeps its
+end. Kernels before 6.15 lack the option, and keep the delay. The hub could instead send a byte, which a closed socket
+answers with a reset, but so does a firewall.

@@ -19,11 +19,19 @@ use socket2::{Domain, Socket, Type};
 use tracing::debug;
 
 use crate::clock::get_time;
+use crate::socket::set_option;
 
 /// The timeout of each step of a dial.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first and the longest pause after a failed dial.
 const RETRY_INTERVALS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(60)];
+/// From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+/// The longest time between retransmissions, which is the option's minimum. The FIN of a process that
+/// ends in a partition then arrives within this time after the partition.
+const MAX_RETRANSMISSION_INTERVAL_MS: libc::c_int = 1000;
+/// For how long that FIN is retransmitted: until the hub's keepalives have timed out.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(70);
 
 enum State {
     Waiting { retry_at: Timestamp },
@@ -121,6 +129,8 @@ fn dial_hub(bind_address: Option<IpAddr>, address: IpAddr, run_id: u64) -> io::R
             return Err(ErrorKind::UnexpectedEof.into());
         }
     }
+    socket.set_tcp_user_timeout(Some(RETRANSMISSION_TIMEOUT))?;
+    _ = set_option(&socket, libc::SOL_TCP, TCP_RTO_MAX_MS, MAX_RETRANSMISSION_INTERVAL_MS);
     socket.set_linger(None)?;
     socket.set_nonblocking(true)?;
     Ok(socket)
