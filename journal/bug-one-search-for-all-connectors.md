@@ -17,9 +17,16 @@ search, with one backoff.
 Each connector has its own search (`shop/hub_pool/search.rs`). A missing report counts as silence once a hub has answered
 the latest query. A report of an exit delays the search by 10 s, and no longer prevents it.
 
-A connector that no hub has reached for minutes, and that returns through a third hub only, is still found at the next
-pass, up to 120 s later. By arithmetic, a pass every 3 s would be 14,000 handshakes a second from 4,200 shops.
+A connector that no hub had reached for minutes, and that returned through a third hub only, was still found up to 120 s
+later. `pool-11` measured 28 s after an outage of 40 s. The pause between passes is now at most 10 s while the shop has
+traffic for the connector, and the case measures 7 s. Without traffic it still grows, and the first packet ends it.
+
+A hint from the other connectors would be faster and cheaper, but in a partition between two sites none can pass it on.
+
+## Cost
+
+By arithmetic, 4,200 shops that all wait for a dead connector make 4,200 handshakes a second with 12 hubs, instead of 350.
 
 ## Tests
 
-`failover::tests::backoff_for_one_connector_does_not_delay_the_search_for_another`, and the two scripts.
+`failover::tests::backoff_for_one_connector_does_not_delay_the_search_for_another`, and the three scripts.

@@ -18,6 +18,8 @@ const FIRST_ROUND_SIZE: usize = 2;
 const ROUND_GROWTH: usize = 4;
 /// The next pass starts when the search has lasted twice as long, with a pause in this range.
 const BACKOFF: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(120);
+/// The longest pause while traffic waits for the connector.
+const MAX_USED_BACKOFF: Duration = Duration::from_secs(10);
 /// The longest pause of a quiet shop that only prepares for a service's next flow.
 const MAX_QUIET_BACKOFF: Duration = Duration::from_secs(3600);
 /// A connector that rejects packets has usually exited, which a hub confirms within this time.
@@ -107,8 +109,11 @@ impl HubPool {
             search.next_dial_at = now + ROUND_INTERVAL;
             search.round_size *= ROUND_GROWTH;
         } else {
-            let is_rare = is_quiet && !search.connector.is_used;
-            let max_pause = if is_rare { MAX_QUIET_BACKOFF } else { BACKOFF.end };
+            let max_pause = match (search.connector.is_used, is_quiet) {
+                (true, _) => MAX_USED_BACKOFF,
+                (false, true) => MAX_QUIET_BACKOFF,
+                (false, false) => BACKOFF.end,
+            };
             search.next_dial_at = now + (now - search.started_at).clamp(BACKOFF.start, max_pause);
             search.next_index = 0;
             search.round_size = FIRST_ROUND_SIZE;
