@@ -3,7 +3,7 @@
 Trigger: the only connector is cut off from the hubs for 16 s, and killed at the start of that time.
 CONTROL=1 kills it at the end instead.
 Expected: the till's connection is reset within about 3 s after the partition. The case allows 7 s.
-Failure: the hubs wait for the FIN of the liveness connection, whose retransmissions have backed off.
+Failure: the hubs wait for the liveness FIN, whose retransmissions have backed off.
 """
 
 import socket
