@@ -419,6 +419,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     }
 
     fn reset_flows(&mut self, edge: &mut G) {
+        self.datagrams.refuse_input(&self.raw);
         self.tun.iter_mut().for_each(|tun| tun.is_readable = true);
         for _ in 0..MAX_FINAL_READ_COUNT {
             self.read_tun_device(edge);
@@ -476,6 +477,6 @@ impl SocketOptions {
     }
 }
 
-fn downcast_connector(gateway: &mut dyn Gateway) -> Option<&mut Connector> {
+pub(crate) fn downcast_connector(gateway: &mut dyn Gateway) -> Option<&mut Connector> {
     gateway.downcast_mut()
 }

@@ -26,7 +26,7 @@ from harness.cluster import (
 from harness.single_shop import SERVER_ADDRESS
 from harness.sockets import IP_RECVERR, open_socket, read_numbers, start_socket_thread, start_thread
 
-PHONE, DRAIN_COUNT = (get_lan_address(1), 5060), 4
+PHONE, DRAIN_COUNT = (get_lan_address(1), get_option("PORT", 5060)), get_option("DRAIN_COUNT", 4)
 send_times, exit_times, is_stopping = [], [], threading.Event()
 
 
@@ -45,7 +45,7 @@ preferred = find_preferred_connector(1)
 connector = f"connector-{preferred}"
 route_to_connectors([3 - preferred if get_option("PASSED", 0) else preferred])
 phone = open_socket("lan-1", bind=PHONE)
-server, delivered, refused = open_socket("app", bind=(SERVER_ADDRESS, 5060)), set(), set()
+server, delivered, refused = open_socket("app", bind=(SERVER_ADDRESS, PHONE[1])), set(), set()
 server.setsockopt(socket.IPPROTO_IP, IP_RECVERR, 1)
 start_socket_thread(read_numbers, phone, 0, delivered)
 start_socket_thread(read_numbers, server, socket.MSG_ERRQUEUE, refused)

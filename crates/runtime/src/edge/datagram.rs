@@ -409,30 +409,18 @@ impl Datagrams {
         let Some(flow) = self.flows.get_mut(&delivery.flow) else {
             return edge.confirm_datagram(get_time(), delivery.datagram_id, DatagramOutcome::Lost);
         };
-        if let Route::Transit = flow.route {
-            let Addresses { application: destination, gateway: source } = flow.addresses;
-            let Delivery { traffic_class, ref payload, .. } = delivery;
-            let arrival =
-                Arrival { tuple: FlowTuple { source, destination }, traffic_class, payload };
-            self.queue_for_dispatch(
-                &arrival,
-                get_time().min(delivery.deadline - MAX_REALTIME_AGE),
-                Origin::Proxied,
-            );
-            return edge.confirm_datagram(
-                get_time(),
-                delivery.datagram_id,
-                DatagramOutcome::Delivered,
-            );
-        }
+        let is_transit = matches!(flow.route, Route::Transit);
         // The kernel would keep the datagram for up to 3 s while it resolves the next hop.
         let Addresses { application, gateway } = flow.addresses;
-        let is_sendable = flow.held_count == 0
+        let is_sendable = !is_transit
+            && flow.held_count == 0
             && self.neighbors.is_resolved(get_time(), gateway.ip(), application.ip())
             && self.barrier.admit_write(get_time(), sched_getcpu());
         let deadline = delivery.deadline - WRITE_ALLOWANCE;
         let outcome = if delivery.deadline < flow.superseded_until {
             DatagramOutcome::Expired
+        } else if is_transit {
+            DatagramOutcome::Delivered
         } else if is_sendable {
             write_datagram(&self.sockets, raw, flow, &delivery, deadline)
         } else if get_time() >= deadline {
@@ -453,6 +441,13 @@ impl Datagrams {
                     .entry(*sibling)
                     .and_modify(|it| it.superseded_until = now + MAX_REALTIME_AGE);
             }
+        }
+        if is_transit && outcome == DatagramOutcome::Delivered {
+            let Delivery { traffic_class, ref payload, deadline, .. } = delivery;
+            let tuple = FlowTuple { source: gateway, destination: application };
+            let (arrival, sent_at) =
+                (Arrival { tuple, traffic_class, payload }, deadline - MAX_REALTIME_AGE);
+            self.queue_for_dispatch(&arrival, now.min(sent_at), Origin::Proxied);
         }
         edge.confirm_datagram(now, delivery.datagram_id, outcome);
     }
@@ -479,11 +474,9 @@ impl Datagrams {
             self.lingering.push_back((now + LINGER_TIME, index));
             return true;
         }
-        // Its queued datagrams are still owed a refusal. Once the socket is connected to itself,
-        // the kernel refuses further ones.
-        let DatagramSocket { socket, is_closing, .. } = &mut self.sockets[index];
-        _ = socket.local_addr().and_then(|address| socket.connect(&address));
-        *is_closing = true;
+        // Its queued datagrams are still owed a refusal.
+        self.sockets[index].close_input();
+        self.sockets[index].is_closing = true;
         self.set_ready(index);
         true
     }
@@ -537,6 +530,13 @@ impl Datagrams {
                 path_mtu: None,
             },
         );
+    }
+}
+
+impl DatagramSocket {
+    /// Connects the socket to itself, so that the kernel refuses further datagrams.
+    fn close_input(&self) {
+        _ = self.socket.local_addr().and_then(|address| self.socket.connect(&address));
     }
 }
 

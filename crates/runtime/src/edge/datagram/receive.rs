@@ -16,6 +16,8 @@ use crate::socket::ReceiveBatch;
 
 /// How often a flow's class is compared with the socket on which its datagrams arrive.
 const CLASS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The most datagrams that an exiting worker reads from one socket. It exceeds a full buffer.
+const MAX_FINAL_READ_COUNT: usize = 1 << 14;
 
 impl Datagrams {
     pub(super) fn read_socket(
@@ -60,6 +62,23 @@ impl Datagrams {
         self.update_overload(index, age);
         if self.sockets[index].is_closing && !self.sockets[index].is_queued {
             self.sockets.remove(index);
+        }
+    }
+
+    /// Refuses all queued and further datagrams, because the process exits.
+    pub(in crate::edge) fn refuse_input(&self, raw: &RawSockets) {
+        self.sockets.iter().for_each(|(_, socket)| socket.close_input());
+        let mut batch = ReceiveBatch::new(1);
+        for (_, socket) in &self.sockets {
+            for _ in 0..MAX_FINAL_READ_COUNT {
+                if !batch.receive(&socket.socket, usize::MAX) {
+                    break;
+                }
+                for (received, payload) in batch.iter_mut() {
+                    let Some(destination) = received.local else { continue };
+                    raw.report_datagram(received.remote, destination, payload.len(), payload);
+                }
+            }
         }
     }
 
