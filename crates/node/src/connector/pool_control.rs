@@ -31,8 +31,9 @@ pub(super) struct PoolControl {
     answered_at: Option<Timestamp>,
     query_count: usize,
     slow_members: SlowMembers,
-    /// For each silent connector, by how much it had lowered its routes' metrics.
-    frozen_undercuts: BTreeMap<GatewayId, u8>,
+    /// For each silent connector, by how much it had lowered its routes' metrics. Its routes remain
+    /// when a policy removes it.
+    pub(super) frozen_undercuts: BTreeMap<GatewayId, u8>,
     /// What is reachable, since when that has been so, and what the driver was last told.
     reachability: Reachability,
     changed_at: Option<Timestamp>,
@@ -53,9 +54,13 @@ impl Connector {
         control.slow_members.retain_connectors(|id| is_listed(id) && !restarted.contains(&id));
         let is_fast = |id: &_| !control.slow_members.is_slow(now, *id);
         let connectors = pool.iter_reachable().filter(is_fast).collect();
-        control.frozen_undercuts.retain(|&id, _| {
-            is_listed(id) && !pool.has_exited(id) && pool.iter_reachable().all(|it| it != id)
-        });
+        control
+            .frozen_undercuts
+            .retain(|&id, _| !pool.has_exited(id) && pool.iter_reachable().all(|it| it != id));
+        // Only the deepest of the removed ones matters.
+        let removed = control.frozen_undercuts.iter().filter(|(id, _)| !is_listed(**id));
+        let deepest = removed.max_by_key(|(_, depth)| **depth).map(|(id, _)| *id);
+        control.frozen_undercuts.retain(|&id, _| is_listed(id) || Some(id) == deepest);
         let min_undercut =
             control.frozen_undercuts.values().max().map_or(0, |it| it.saturating_add(1));
         let reachability = Reachability { has_hub, min_undercut, connectors };
@@ -141,7 +146,9 @@ impl Connector {
         match message {
             Message::PoolMembers(members, newest_version, mut slow_bits, undercuts) => {
                 let own_id = ownership.pool.get_id();
-                for (connector, depth) in undercuts.into_iter().filter(|it| it.0 != own_id) {
+                let is_other =
+                    |id| id != own_id && ownership.pool.iter_connectors().any(|it| it == id);
+                for (connector, depth) in undercuts.into_iter().filter(|it| is_other(it.0)) {
                     let known = ownership.control.frozen_undercuts.entry(connector).or_default();
                     *known = depth.max(*known);
                 }

@@ -54,6 +54,8 @@ impl EdgeRole for Connector {
         let mut state = self.sessions.export_state(&self.policy);
         state.unconfirmed_quotes =
             self.ownership.iter().flat_map(|it| it.export_packets()).collect();
+        let undercuts = self.ownership.iter().flat_map(|it| it.control.frozen_undercuts.clone());
+        state.frozen_undercuts = undercuts.collect();
         state
     }
 
@@ -62,6 +64,13 @@ impl EdgeRole for Connector {
             self.handle_store_event(now, StoreEvent::RosterChanged(roster));
         }
         state.unconfirmed_quotes.drain(..).for_each(|packet| self.import_packet(now, packet));
+        let undercuts = std::mem::take(&mut state.frozen_undercuts);
         self.sessions.import_state(now, state, Downlink::default);
+        if !undercuts.is_empty() {
+            self.join_pool(now);
+        }
+        if let Some(ownership) = &mut self.ownership {
+            ownership.control.frozen_undercuts.extend(undercuts);
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use nestgate_policy::{PolicyError, Roster};
 use nestgate_proxy::{FlowId, FlowSummary, SessionState};
-use nestgate_wire::{Attachment, MAX_PATHS, PublicKey, Timestamp};
+use nestgate_wire::{Attachment, GatewayId, MAX_PATHS, PublicKey, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,9 @@ pub struct EdgeState {
     pub(crate) udp_blocked_uplinks: [bool; MAX_PATHS],
     /// The starts of the packets that a connector has passed on, and that have no receipt yet.
     pub(crate) unconfirmed_quotes: Vec<Vec<u8>>,
+    /// By how much the frozen connectors of a connector's pool had lowered their routes' metrics.
+    #[serde(default)]
+    pub(crate) frozen_undercuts: Vec<(GatewayId, u8)>,
     next_handle: u64,
     peers: Vec<PeerState>,
     routed: RoutedState,
@@ -78,6 +81,7 @@ impl<State> SessionTable<State> {
             attachment: None,
             udp_blocked_uplinks: Default::default(),
             unconfirmed_quotes: Vec::new(),
+            frozen_undercuts: Vec::new(),
             next_handle: self.next_handle,
             peers: peers.collect(),
             routed: self.routed.clone(),

@@ -145,12 +145,11 @@ impl Hub {
     fn send_frozen_undercuts(&mut self, index: usize) {
         let legs = &mut self.connectors.table;
         let undercuts = legs.peers.iter().filter_map(|(_, leg)| {
-            let (depth, reported_at) = leg.state.undercut?;
             let received_at = leg.tunnel.get_path(0)?.get_receive_time()?;
             let is_frozen =
                 matches!(leg.state.state, ConnectorState::Silent | ConnectorState::Rejecting);
-            (is_frozen && received_at - reported_at < UNDERCUT_LIFETIME)
-                .then_some((leg.key.id, depth))
+            let undercut = leg.state.undercut.filter(|it| received_at - it.1 < UNDERCUT_LIFETIME);
+            is_frozen.then_some((leg.key.id, undercut.map_or(0, |(depth, _)| depth)))
         });
         for part in undercuts.collect::<Vec<_>>().chunks(MAX_POOL_MEMBERS) {
             Message::PoolMembers(Vec::new(), self.policy.get_newest_version(), 0, part.to_vec())
