@@ -89,8 +89,9 @@ pub(crate) enum ShopReach {
 pub(crate) struct Claim {
     pub(crate) presence: FlowPresence,
     pub(crate) reach: ShopReach,
-    /// Whether the policy lets it open the flow, and it is not draining.
+    /// Whether the policy lets it open the flow, and a drain leaves time for it.
     pub(crate) can_open: bool,
+    pub(crate) is_draining: bool,
 }
 
 /// A connector that takes part in a lookup.
@@ -153,8 +154,12 @@ impl LookupRequest {
 
 impl Claim {
     /// What is assumed of a connector that answers no lookups. It returns a packet that it declines.
-    pub(crate) const UNKNOWN: Self =
-        Self { presence: FlowPresence::Unknown, reach: ShopReach::StablePath, can_open: true };
+    pub(crate) const UNKNOWN: Self = Self {
+        presence: FlowPresence::Unknown,
+        reach: ShopReach::StablePath,
+        can_open: true,
+        is_draining: false,
+    };
 
     /// Whether the connector keeps the flow, whatever the others answer.
     pub(crate) fn is_conclusive(self, kind: LookupKind) -> bool {
@@ -185,7 +190,8 @@ impl Claim {
             (_, Reach::Interrupted) if self.has_flow() => 2,
             _ if self.has_flow() => 5,
             _ if !self.can_open => return None,
-            (_, Reach::NoHub) => 9,
+            (_, Reach::NoHub) => 10,
+            _ if self.is_draining => 9,
             // Its kernel would deliver the new connection's packets to the old socket.
             (Presence::Closed, _) => 3,
             (_, Reach::StablePath) => 4,

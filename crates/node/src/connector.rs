@@ -89,6 +89,11 @@ impl Connector {
         }
     }
 
+    /// Makes this worker's drain last until all workers of `group` are finished.
+    pub fn join_drain_group(&mut self, group: crate::DrainGroup) {
+        self.drain.group = Some(group);
+    }
+
     /// The identifier of this worker's run, as its hubs know it.
     pub fn get_run_id(&self) -> u64 {
         self.identity.run_id

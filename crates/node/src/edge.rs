@@ -40,6 +40,7 @@ use slab::Slab;
 pub use self::api::Edge;
 use self::calls::CallTable;
 pub(crate) use self::drain::Drain;
+pub use self::drain::DrainGroup;
 pub use self::handover::{EdgeState, HandoverError};
 pub(crate) use self::interface::EdgeRole;
 use self::moved_flows::MovedFlows;

@@ -37,7 +37,7 @@ pub use budget_exemption::is_budget_exempt;
 pub use call_quality::CallQuality;
 pub use claim::{FlowPresence, LookupKey, LookupKind, LookupRequest};
 pub use connector::Connector;
-pub use edge::{Edge, EdgeState, HandoverError};
+pub use edge::{DrainGroup, Edge, EdgeState, HandoverError};
 pub use health::*;
 pub use hub::Hub;
 pub use hub::acceptor::initiation_queue::get_source_prefix;

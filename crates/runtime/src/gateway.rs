@@ -143,10 +143,14 @@ pub fn run_connector<G: Edge>(
     };
     let workers = edge.open_workers(&mut supervisor)?;
     let budget = create_budget(&config.gateway, workers.len())?;
+    let drain_group = nestgate_node::DrainGroup::new(workers.len());
     supervisor.run(workers, |gateway, worker_index| {
         let settings = ConnectorSettings { gateway, worker_index, worker_count };
         let mut connector = create_connector(get_time(), settings);
         connector.set_budget(budget.clone());
+        if let Some(connector) = crate::edge::downcast_connector(&mut connector) {
+            connector.join_drain_group(drain_group.clone());
+        }
         connector
     })
 }

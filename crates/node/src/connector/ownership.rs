@@ -17,7 +17,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use nestgate_policy::{Policy, Protocol};
-use nestgate_wire::{Class, DropCause, GatewayId, Timestamp};
+use nestgate_wire::{Class, DropCause, GatewayId, Timestamp, Transport};
 
 use self::attempt::LookupAttempt;
 use self::candidates::ConnectorOrders;
@@ -412,7 +412,11 @@ impl Connector {
         {
             claim.presence = FlowPresence::Held;
         }
-        claim.can_open = !claim.is_conclusive(key.kind) && self.can_open_flow(shop, headers);
+        claim.is_draining = self.sessions.is_draining;
+        let transport = if key.kind == LookupKind::Syn { Transport::Tcp } else { Transport::Udp };
+        claim.can_open = !claim.is_conclusive(key.kind)
+            && (!claim.is_draining || self.sessions.admits_late_opening(now, transport))
+            && self.can_open_flow(shop, headers);
         claim
     }
 
@@ -425,8 +429,7 @@ impl Connector {
             let (key, name) = (FlowKey::from_packet(headers), self.sessions.get_name());
             key.authorize(policy.select_for_shop(shop), &profile, Some(roster), name, false)
         };
-        !self.sessions.is_draining
-            && roster.get(shop).map(ShopProfile::from_record).and_then(authorize).is_some()
+        roster.get(shop).map(ShopProfile::from_record).and_then(authorize).is_some()
     }
 }
 

@@ -1,5 +1,7 @@
 //! The orderly exit of a shop or a connector.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use nestgate_proxy::{FlowOpening, Side};
@@ -14,6 +16,21 @@ const FINISH_TIME: Duration = Duration::from_secs(20);
 const RTT_MARGIN: f32 = 1.25;
 const MAX_ANNOUNCEMENT_TIME: Duration = Duration::from_secs(2);
 
+/// Lets the workers of a connector end their drains together. Each serves its shops for as long as
+/// another keeps the process running.
+#[derive(Clone)]
+pub struct DrainGroup {
+    /// The workers whose drains have not begun, or that had streams at their latest check.
+    busy_count: Arc<AtomicUsize>,
+}
+
+impl DrainGroup {
+    /// Creates the group of `worker_count` workers, each of which must get a clone.
+    pub fn new(worker_count: usize) -> Self {
+        Self { busy_count: Arc::new(worker_count.into()) }
+    }
+}
+
 /// The end of a drain at a shop or a connector.
 #[derive(Default)]
 pub(crate) struct Drain {
@@ -22,6 +39,9 @@ pub(crate) struct Drain {
     exit_at: Option<Timestamp>,
     /// Until then, further streams can arrive.
     announced_at: Timestamp,
+    pub(crate) group: Option<DrainGroup>,
+    /// Whether `group` counts this worker as idle.
+    is_idle: bool,
 }
 
 impl Drain {
@@ -48,8 +68,8 @@ impl Drain {
     pub(crate) fn advance<State>(&mut self, now: Timestamp, sessions: &mut SessionTable<State>) {
         /// Covers the one-way delay of a satellite.
         const LINGER: Duration = Duration::from_millis(500);
-        let is_finished = || now >= self.announced_at && !sessions.has_streams();
-        if self.reset_at.take_if(|reset_at| now >= *reset_at || is_finished()).is_some() {
+        let is_finished = self.update_group(now >= self.announced_at && !sessions.has_streams());
+        if self.reset_at.take_if(|reset_at| now >= *reset_at || is_finished).is_some() {
             self.exit_at = Some(now + LINGER);
             sessions.late_openings_until = None;
         }
@@ -62,16 +82,30 @@ impl Drain {
             sessions.events.push_back(Event::Drained);
         }
     }
+
+    /// Records whether this worker `is_idle`, and returns whether all are.
+    fn update_group(&mut self, is_idle: bool) -> bool {
+        let Some(DrainGroup { busy_count }) = &self.group else { return is_idle };
+        match (std::mem::replace(&mut self.is_idle, is_idle), is_idle) {
+            (false, true) => _ = busy_count.fetch_sub(1, Ordering::Relaxed),
+            (true, false) => _ = busy_count.fetch_add(1, Ordering::Relaxed),
+            _ => {}
+        }
+        busy_count.load(Ordering::Relaxed) == 0
+    }
 }
 
 impl<State> SessionTable<State> {
-    /// Whether a drain serves `opening`. It does if the shop has no other connector for it, while a
-    /// stream has time to finish. A datagram flow needs no such time.
-    pub(super) fn admits_late_opening(&self, now: Timestamp, opening: &FlowOpening) -> bool {
-        let is_in_time = |until| now < until || opening.transport == Transport::Udp;
-        self.side == Side::Connector
-            && !opening.has_alternative
-            && self.late_openings_until.is_some_and(is_in_time)
+    /// Whether a drain refuses `opening`. It serves one for which no other connector is available.
+    pub(super) fn is_refused_by_drain(&self, now: Timestamp, opening: &FlowOpening) -> bool {
+        self.is_draining
+            && (opening.has_alternative || !self.admits_late_opening(now, opening.transport))
+    }
+
+    /// Whether a new flow has time to finish before the drain ends. A datagram flow needs no such time.
+    pub(crate) fn admits_late_opening(&self, now: Timestamp, transport: Transport) -> bool {
+        let is_in_time = |until| now < until || transport == Transport::Udp;
+        self.side == Side::Connector && self.late_openings_until.is_some_and(is_in_time)
     }
 
     /// For how long openings arrive that shops have sent before they learned of a connector's drain.
@@ -82,5 +116,19 @@ impl<State> SessionTable<State> {
         let rtts = signals.filter(|it| it.is_up()).map(|it| it.base_rtt + it.queue_delay);
         let rtt = Duration::try_from_secs_f32(rtts.fold(0.0, f32::max) * RTT_MARGIN);
         rtt.unwrap_or_default().min(MAX_ANNOUNCEMENT_TIME)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drain_ends_only_while_all_workers_are_idle() {
+        let group = DrainGroup::new(2);
+        let mut drains = [(); 2].map(|()| Drain { group: Some(group.clone()), ..Drain::default() });
+        let steps = [(0, true), (0, true), (0, false), (1, true), (0, true), (1, true)];
+        let results = steps.map(|(worker, is_idle)| drains[worker].update_group(is_idle));
+        assert_eq!(results, [false, false, false, false, true, true]);
     }
 }

@@ -18,7 +18,7 @@ impl<State> SessionTable<State> {
         index: usize,
         opening: FlowOpening,
     ) -> Result<FlowHandle, Refusal> {
-        if self.is_draining {
+        if self.is_refused_by_drain(now, &opening) {
             return Err(Refusal::Draining);
         }
         let (key, profile) =
@@ -296,7 +296,7 @@ impl<State> SessionTable<State> {
         self.peers[index].session.flows.get_class(id)?;
         let now = self.peers[index].session.get_receive_time();
         let authorized = self.authorize_opening(now, index, &opening, false);
-        if self.is_draining && !self.admits_late_opening(now, &opening) {
+        if self.is_refused_by_drain(now, &opening) {
             self.peers[index].session.flows.reset_flow(id, ResetReason::Shutdown);
             return None;
         }

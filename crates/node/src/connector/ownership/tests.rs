@@ -4,8 +4,12 @@ use super::*;
 use crate::claim::Respondent;
 
 const IDS: [GatewayId; 3] = [GatewayId(1), GatewayId(2), GatewayId(3)];
-const IDLE: Claim =
-    Claim { presence: FlowPresence::Absent, reach: ShopReach::NoPath, can_open: true };
+const IDLE: Claim = Claim {
+    presence: FlowPresence::Absent,
+    reach: ShopReach::NoPath,
+    can_open: true,
+    is_draining: false,
+};
 const CONNECTED: Claim = Claim { reach: ShopReach::StablePath, ..IDLE };
 
 /// Three reachable candidates with fresh answers, in the shop's order.
@@ -41,7 +45,8 @@ fn flow_leaves_its_owner_only_for_a_connector_with_a_stable_path() {
     for kind in [LookupKind::Syn, LookupKind::Datagram] {
         for (owner_reach, other_reach) in reaches.into_iter().flat_map(|a| reaches.map(|b| (a, b)))
         {
-            let owner = Claim { presence: FlowPresence::Held, reach: owner_reach, can_open: false };
+            let owner =
+                Claim { presence: FlowPresence::Held, reach: owner_reach, ..Claim::default() };
             let other = Claim { reach: other_reach, ..IDLE };
             let moves = owner_reach <= NoPath && other_reach == StablePath;
             let expected = if moves { 0 } else { 1 };
@@ -57,11 +62,14 @@ fn flow_leaves_its_owner_only_for_a_connector_with_a_stable_path() {
 #[test]
 fn new_flow_avoids_connectors_that_drain_or_have_no_hub() {
     let (draining, cut_off) =
-        (Claim { can_open: false, ..CONNECTED }, Claim { reach: ShopReach::NoHub, ..IDLE });
+        (Claim { is_draining: true, ..CONNECTED }, Claim { reach: ShopReach::NoHub, ..IDLE });
     for kind in [LookupKind::Syn, LookupKind::Datagram] {
         assert_eq!(find_common_owner(kind, [IDLE, IDLE, IDLE]), 0);
         assert_eq!(find_common_owner(kind, [IDLE, IDLE, CONNECTED]), 2);
         assert_eq!(find_common_owner(kind, [cut_off, IDLE, draining]), 1);
+        assert_eq!(find_common_owner(kind, [draining, IDLE, cut_off]), 1);
+        let exiting = Claim { can_open: false, ..draining };
+        assert_eq!(find_common_owner(kind, [exiting, cut_off, draining]), 2);
     }
 }
 

@@ -1,0 +1,27 @@
+# A shop's last connector refused flows early in its drain
+
+Found by an independent model tester: `sockets-1`, `sockets-2`.
+
+## Symptom
+
+The last working connector takes new flows during its drain, but did not in two cases. With several workers, the shops of each
+worker without a stream got no payment and no call for up to 30 s. And every flow toward a shop was refused from the start.
+
+## Cause
+
+Each worker ended its drain when its own streams had finished, although the process waited for all workers. The exception for
+late openings covered only those that a shop had sent.
+
+## Fix
+
+The workers share a count of those that still have streams, and end their drains when it is zero. A draining connector now
+offers to open a flow in a lookup, with the same time limit, and ranks after every other connector that has a hub. Its own
+forwards and its host's applications have no other connector, and are served likewise.
+
+## Cost
+
+A steady arrival of connections toward the shops now prolongs the last connector's drain, as those from the shops did.
+
+## Tests
+
+The cases, `drain_ends_only_while_all_workers_are_idle` and `new_flow_avoids_connectors_that_drain_or_have_no_hub`.
