@@ -41,6 +41,8 @@ const DROP_DELAY: f64 = MAX_TARGET_DELAY;
 const WORKER_WEIGHT: f64 = 0.5;
 /// The bulk bytes of each interval that are never dropped, so that a stale delay stops no stream.
 const EXEMPT_BYTE_COUNT: usize = 16_384;
+/// Nor are packets up to this length, such as DNS. Nobody repeats those, and they free little capacity.
+const MAX_EXEMPT_LENGTH: usize = 640;
 /// The fraction of video's mean rate that is never dropped, likewise. A fixed number of bytes would
 /// exceed a slow leg.
 const EXEMPT_VIDEO_FRACTION: f64 = 0.5;
@@ -236,7 +238,8 @@ impl LegLimiter {
             }
             Class::Payment | Class::Voice | Class::Video => return Ok(()),
         };
-        if class.byte_count > exempt_byte_count && delay > DROP_DELAY + self.baseline_delay {
+        let is_exempt = class.byte_count <= exempt_byte_count || length <= MAX_EXEMPT_LENGTH;
+        if !is_exempt && delay > DROP_DELAY + self.baseline_delay {
             class.dropped_byte_count += length;
             self.queue_filter.record_shedding();
             return Err(DropCause::QueueFull);
@@ -511,6 +514,7 @@ mod tests {
             model.limiter.record_packet(0, Class::Video, length);
             assert_eq!(model.limiter.admit_packet(Class::Video, length).is_err(), expected);
             assert_eq!(model.limiter.admit_packet(Class::Voice, length), Ok(()));
+            assert_eq!(model.limiter.admit_packet(Class::Video, MAX_EXEMPT_LENGTH), Ok(()));
             model.run_intervals(5, [2.0, 0.0]);
             assert_eq!(model.limiter.video.limit.is_some(), expected);
         }

@@ -43,7 +43,7 @@ pub enum SessionEvent {
     Undelivered(UndeliveredDatagram),
     /// A routed IP packet has arrived. Its contents are not checked.
     Routed(Bytes),
-    /// A routed IP packet of this end has found no path in time, or has no receipt.
+    /// A routed IP packet of this end was dropped from its queue, or has no receipt.
     RoutedExpired(Vec<u8>),
     /// At the connector: the shop has chosen a hub.
     Attached(Attachment),

@@ -4,6 +4,7 @@
 //! own endpoints, by marks or drops, how fast that flow may be.
 
 mod confirmation;
+mod sparse;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use nestgate_wire::{SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::confirmation::UnconfirmedPackets;
+use self::sparse::SparsePackets;
 
 /// The largest routed IP packet. It fits one QUIC DATAGRAM frame on a 1,500-byte path.
 pub const ROUTED_MTU: usize = 1400;
@@ -40,6 +42,7 @@ pub struct RoutedQueue {
     /// Flows that have just become active go first, so that sparse flows see no queue.
     new_flows: VecDeque<u64>,
     old_flows: VecDeque<u64>,
+    sparse: SparsePackets,
     byte_count: usize,
     /// Until then, the queue can hold packets that have waited for a working path.
     stalled_until: Timestamp,
@@ -73,8 +76,8 @@ impl RoutedQueue {
         self.byte_count == 0
     }
 
-    /// Queues a valid IP packet of the flow with `flow_hash`.
-    pub fn push(&mut self, now: Timestamp, flow_hash: u64, packet: &[u8]) {
+    /// Queues a valid IP packet of the flow with `flow_hash`. Returns the packets that this drops.
+    pub fn push(&mut self, now: Timestamp, flow_hash: u64, packet: &[u8]) -> Vec<Vec<u8>> {
         let bucket = flow_hash % BUCKET_COUNT;
         let flow = self.flows.entry(bucket).or_default();
         flow.packets.push_back((now, packet.to_vec()));
@@ -84,9 +87,10 @@ impl RoutedQueue {
             flow.deficit = ROUTED_MTU as isize;
             self.new_flows.push_back(bucket);
         }
-        if self.byte_count > MAX_BYTES {
-            self.shorten_longest_flow();
+        if !flow.has_standing_queue() {
+            self.sparse.push_entry(now, bucket);
         }
+        if self.byte_count > MAX_BYTES { self.shorten_longest_flow() } else { Vec::new() }
     }
 
     /// Removes the packets for which `is_selected` holds, given the time at which they were queued.
@@ -141,45 +145,79 @@ impl RoutedQueue {
 
     pub(crate) fn release_spare_capacity(&mut self) {
         self.flows.values_mut().for_each(|flow| flow.packets.release_spare_capacity());
+        // This removes the entries of the packets that have left.
+        self.find_sparse_flow();
+        self.sparse.release_spare_capacity();
     }
 
-    pub(crate) fn shorten_longest_flow(&mut self) {
-        if let Some(longest) = self.flows.values_mut().max_by_key(|flow| flow.byte_count) {
-            // Dropping many at once keeps the search rare, as in RFC 8290, section 4.1.
-            for _ in 0..longest.packets.len().div_ceil(2).min(64) {
-                self.byte_count -= longest.pop_packet().map_or(0, |packet| packet.1.len());
-                self.drop_count += 1;
-            }
-        }
+    /// Returns the packets that this drops.
+    pub(crate) fn shorten_longest_flow(&mut self) -> Vec<Vec<u8>> {
+        let Some(longest) = self.flows.values_mut().max_by_key(|flow| flow.byte_count) else {
+            return Vec::new();
+        };
+        // Dropping many at once keeps the search rare, as in RFC 8290, section 4.1.
+        let count = longest.packets.len().div_ceil(2).min(64);
+        let dropped = Vec::from_iter((0..count).filter_map(|_| Some(longest.pop_packet()?.1)));
+        self.byte_count -= dropped.iter().map(Vec::len).sum::<usize>();
+        self.drop_count += count as u64;
+        dropped
     }
 
-    /// The next packet. `rtt` is the path's, which bounds how fast endpoints can react.
-    pub(crate) fn pop(&mut self, now: Timestamp, rtt: Duration) -> Option<Vec<u8>> {
-        self.pop_with_sojourn(now, rtt).map(|(packet, _)| packet)
+    /// When the next packet of a sparse flow may leave without a turn of its class.
+    pub(crate) fn get_sparse_send_time(&mut self) -> Option<Timestamp> {
+        self.find_sparse_flow().map(|(_, send_at)| send_at)
     }
 
-    /// The next packet, and the time that it has waited.
+    /// Removes that packet, and returns it unless it is added to `dropped`.
+    pub(crate) fn pop_sparse(
+        &mut self,
+        now: Timestamp,
+        rtt: Duration,
+        dropped: &mut Vec<Vec<u8>>,
+    ) -> Option<Vec<u8>> {
+        let (bucket, _) = self.find_sparse_flow()?;
+        self.sparse.pop_entry();
+        self.pop_from_flow(now, rtt, bucket, dropped).map(|(packet, _)| packet)
+    }
+
+    /// Records the bytes on the wire of a packet from [`pop_sparse`](Self::pop_sparse).
+    pub(crate) fn record_sparse_sent(&mut self, now: Timestamp, byte_count: usize) {
+        self.sparse.record_sent(now, byte_count);
+    }
+
+    fn find_sparse_flow(&mut self) -> Option<(u64, Timestamp)> {
+        self.sparse.find_next_entry(|bucket, queued_at| {
+            let oldest = self.flows.get(&bucket).and_then(|flow| flow.packets.front());
+            oldest.is_some_and(|oldest| oldest.0 <= queued_at)
+        })
+    }
+
+    /// Like [`pop`](Self::pop), for a caller that refuses no dropped packet.
     pub fn pop_with_sojourn(
         &mut self,
         now: Timestamp,
         rtt: Duration,
+    ) -> Option<(Vec<u8>, Duration)> {
+        self.pop(now, rtt, &mut Vec::new())
+    }
+
+    /// The next packet, and the time that it has waited. Those before it are added to `dropped`.
+    /// `rtt` is the path's, which bounds how fast endpoints can react.
+    pub(crate) fn pop(
+        &mut self,
+        now: Timestamp,
+        rtt: Duration,
+        dropped: &mut Vec<Vec<u8>>,
     ) -> Option<(Vec<u8>, Duration)> {
         loop {
             let is_new = !self.new_flows.is_empty();
             let list = if is_new { &mut self.new_flows } else { &mut self.old_flows };
             let bucket = *list.front()?;
             let flow = self.flows.get_mut(&bucket)?;
-            if flow.deficit > 0
-                && let Some((queued_at, mut packet)) = flow.pop_packet()
-            {
-                self.byte_count -= packet.len();
-                if flow.admit_packet(now, now - queued_at, rtt, &mut packet) {
-                    flow.deficit -= packet.len() as isize;
-                    return Some((packet, now - queued_at));
-                }
-                tracing::debug!(sojourn = ?(now - queued_at), "dropped a routed packet");
-                self.drop_count += 1;
-                continue;
+            if flow.deficit > 0 && !flow.packets.is_empty() {
+                let Some(next) = self.pop_from_flow(now, rtt, bucket, dropped) else { continue };
+                self.flows.entry(bucket).or_default().deficit -= next.0.len() as isize;
+                return Some(next);
             }
             list.pop_front();
             flow.is_active = is_new || flow.deficit <= 0;
@@ -190,6 +228,26 @@ impl RoutedQueue {
                 self.old_flows.push_back(bucket);
             }
         }
+    }
+
+    /// Removes the oldest packet of `bucket`, and returns it unless it is added to `dropped`.
+    fn pop_from_flow(
+        &mut self,
+        now: Timestamp,
+        rtt: Duration,
+        bucket: u64,
+        dropped: &mut Vec<Vec<u8>>,
+    ) -> Option<(Vec<u8>, Duration)> {
+        let flow = self.flows.get_mut(&bucket)?;
+        let (queued_at, mut packet) = flow.pop_packet()?;
+        self.byte_count -= packet.len();
+        if flow.admit_packet(now, now - queued_at, rtt, &mut packet) {
+            return Some((packet, now - queued_at));
+        }
+        tracing::debug!(sojourn = ?(now - queued_at), "dropped a routed packet");
+        self.drop_count += 1;
+        dropped.push(packet);
+        None
     }
 }
 
@@ -318,6 +376,10 @@ fn mark_congestion(packet: &mut [u8]) {
 mod tests {
     use super::*;
 
+    fn pop_packet(queue: &mut RoutedQueue, now: Timestamp, rtt: Duration) -> Option<Vec<u8>> {
+        queue.pop_with_sojourn(now, rtt).map(|(packet, _)| packet)
+    }
+
     fn sum_header(packet: &[u8]) -> u32 {
         packet[..20].chunks(2).map(|word| u32::from(word[0]) << 8 | u32::from(word[1])).sum::<u32>()
             % 0xffff
@@ -334,7 +396,7 @@ mod tests {
                 packet[20..22].copy_from_slice(&index.to_be_bytes());
                 queue.push(now, 1, &packet);
             }
-            output.extend(queue.pop(now, Duration::ZERO));
+            output.extend(pop_packet(&mut queue, now, Duration::ZERO));
         }
         assert!(output.iter().all(|output| sum_header(output) == sum_header(&packet)));
         output
@@ -361,7 +423,7 @@ mod tests {
                 let now = Timestamp::from_nanos(millis * 1_000_000);
                 queue.push(now, 1, &[[0x45, 2]; 500].concat());
                 if millis >= sojourn_ms {
-                    let packet = queue.pop(now, Duration::from_millis(60)).unwrap();
+                    let packet = pop_packet(&mut queue, now, Duration::from_millis(60)).unwrap();
                     mark_count += usize::from(get_ecn(&packet) == CE);
                 }
             }
@@ -389,7 +451,7 @@ mod tests {
                     }
                     queue.push(now, 1, &packet);
                 }
-                if let Some(packet) = queue.pop(now, Duration::ZERO) {
+                if let Some(packet) = pop_packet(&mut queue, now, Duration::ZERO) {
                     sent_counts[usize::from(packet[999])] += 1;
                 }
             }
@@ -411,8 +473,8 @@ mod tests {
         }
         assert!(queue.byte_count <= MAX_BYTES);
         assert_eq!(queue.drop_count as usize + queue.byte_count / 1400, 10_000);
-        queue.pop(Timestamp::ZERO, Duration::ZERO);
+        pop_packet(&mut queue, Timestamp::ZERO, Duration::ZERO);
         queue.push(Timestamp::ZERO, 2, &[0x45; 84]);
-        assert_eq!(queue.pop(Timestamp::ZERO, Duration::ZERO).unwrap().len(), 84);
+        assert_eq!(pop_packet(&mut queue, Timestamp::ZERO, Duration::ZERO).unwrap().len(), 84);
     }
 }

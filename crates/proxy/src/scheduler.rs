@@ -7,6 +7,7 @@
 mod chunk_writer;
 mod copies;
 mod elastic;
+mod routed;
 mod session_limiter;
 mod starvation;
 mod test_load;
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use nestgate_wire::frame::{MAX_INNER_PACKET, MIN_INNER_PACKET, RELAY_OVERHEAD};
 use nestgate_wire::packet::Priority;
-use nestgate_wire::{Class, GatewayId, MAX_PATHS, Routes, Timestamp, encode_record};
+use nestgate_wire::{Class, GatewayId, MAX_PATHS, Routes, Timestamp};
 
 use self::chunk_writer::ChunkWriter;
 pub(crate) use self::copies::{Copies, HubMessage};
@@ -28,7 +29,6 @@ use crate::datagram::DatagramSender;
 use crate::flow::send_buffer::takes_first_bytes;
 use crate::flow::table::FlowTable;
 use crate::flow_descriptor::FlowId;
-use crate::message::DatagramHeader;
 use crate::packet::InnerPacket;
 use crate::quic::connection::MAX_QUIC_PACKET;
 use crate::quic::segment::SegmentedPacket;
@@ -241,10 +241,6 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         self.routes.pinned[class as usize] == Some(path) && self.datagrams.has_queued(class)
     }
 
-    fn has_routed_packets(&self, path: usize, class: Class) -> bool {
-        !self.routed[class as usize].is_empty() && self.routes.get_routed_path(class) == Some(path)
-    }
-
     fn has_sendable_flow(&mut self, path: usize, class: Class) -> bool {
         self.flows.get_scheduled_count(class) > 0
             && self.can_use(path, class)
@@ -299,38 +295,6 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         }
         let content = if frame.realtime { Content::Realtime } else { Content::Message };
         Some(self.flush(path, class, content))
-    }
-
-    /// Sends up to `burst` routed packets of `class` if it is their turn, and returns their bytes.
-    fn send_routed(&mut self, path: usize, class: Class, burst: usize) -> Option<usize> {
-        if !self.has_routed_packets(path, class) {
-            return None;
-        }
-        let has_stream_data = self.has_stream_data(path, class);
-        let is_routed_turn = &mut self.paths[path].is_routed_turn[class as usize];
-        *is_routed_turn = !*is_routed_turn || !has_stream_data;
-        if !*is_routed_turn {
-            return None;
-        }
-        let rtt = Duration::from_secs_f32(self.paths[path].controller.signal.base_rtt);
-        // The receipts return on the control path.
-        let receipt_rtt = [path, self.routes.control.unwrap_or(path)]
-            .map(|path| Duration::from_secs_f32(self.paths[path].controller.signal.get_rtt()));
-        let receipt_rtt = receipt_rtt[0].max(receipt_rtt[1]);
-        let mut bytes = 0;
-        for _ in 0..burst {
-            let Some(packet) = self.routed[class as usize].pop(self.now, rtt) else { break };
-            let mut frame = Vec::with_capacity(packet.len() + 5);
-            let number =
-                self.unconfirmed_routed.record_packet(self.now, class, receipt_rtt, &packet);
-            encode_record(&DatagramHeader::Routed { number }, &mut frame);
-            frame.extend(packet);
-            let subflow = self.subflows.get_usable(SubflowIndex::new(path, class))?;
-            subflow.send_datagram(self.now, frame.into(), false);
-            // In one QUIC packet, all would be lost together.
-            bytes += self.flush(path, class, Content::Message);
-        }
-        Some(bytes)
     }
 
     /// Sends one packet of the payment or voice streams, and returns its bytes.

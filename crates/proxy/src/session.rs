@@ -381,11 +381,12 @@ impl Session {
             self.routed_until[path] = now + ROUTED_HOLD;
         }
         let queue = &mut self.routed[class as usize];
-        queue.push(now, flow_hash, packet);
+        let mut dropped = queue.push(now, flow_hash, packet);
         let queued_bytes = queue.get_queued_bytes();
         if !self.check_queue_headroom(class, queued_bytes) {
-            self.routed[class as usize].shorten_longest_flow();
+            dropped.extend(self.routed[class as usize].shorten_longest_flow());
         }
+        self.flows.events.extend(self.unconfirmed_routed.build_refusals(dropped));
         self.wake_pinned_path(class);
         Ok(())
     }

@@ -38,6 +38,8 @@ struct Pair {
     packet_count: usize,
     /// The stream bytes that each end has read.
     read_lengths: [usize; 2],
+    /// The routed packets that have arrived, and the quotes of the refused ones.
+    routed_packets: [Vec<Vec<u8>>; 2],
     batch_times: [Duration; 2],
     delays: [Duration; DELAYS.len()],
 }
@@ -66,6 +68,7 @@ impl Pair {
             in_flight,
             packet_count: 0,
             read_lengths: [0; 2],
+            routed_packets: Default::default(),
             batch_times: [Duration::ZERO; 2],
             delays: DELAYS,
         };
@@ -106,7 +109,7 @@ impl Pair {
                 for (path, delay) in self.delays.into_iter().enumerate() {
                     session.handle_signal(now, path, make_signal(2 * delay));
                 }
-                self.read_lengths[end] += read_streams(session);
+                self.read_lengths[end] += read_streams(session, &mut self.routed_packets);
                 session.advance(
                     now,
                     Priority::Elastic,
@@ -151,7 +154,7 @@ fn make_signal(rtt: Duration) -> PathSignal {
 }
 
 /// Accepts every flow and reads every stream. Returns the number of bytes.
-fn read_streams(session: &mut Session) -> usize {
+fn read_streams(session: &mut Session, [delivered, refused]: &mut [Vec<Vec<u8>>; 2]) -> usize {
     let mut total_length = 0;
     while let Some(event) = session.poll_event() {
         match event {
@@ -163,6 +166,8 @@ fn read_streams(session: &mut Session) -> usize {
                 total_length += length;
             }
             SessionEvent::Datagram(datagram) => session.confirm_datagram(datagram.sequence, false),
+            SessionEvent::Routed(packet) => delivered.push(packet.to_vec()),
+            SessionEvent::RoutedExpired(quote) => refused.push(quote),
             _ => {}
         }
     }
@@ -488,6 +493,67 @@ fn lost_last_packet_of_bulk_is_sent_again_while_routed_packets_fill_the_path() {
     }
     let repair_millis = (pair.now - lost_at).as_millis();
     assert!((100..400).contains(&repair_millis), "the repair took {repair_millis} ms");
+}
+
+/// An IPv4 UDP packet with `number` after its headers.
+fn build_udp_packet(number: u32, length: usize) -> Vec<u8> {
+    let mut packet = vec![0; length];
+    (packet[0], packet[9]) = (0x45, 17);
+    packet[28..32].copy_from_slice(&number.to_be_bytes());
+    packet
+}
+
+fn list_numbers(packets: &[Vec<u8>]) -> impl Iterator<Item = u32> {
+    packets.iter().map(|packet| u32::from_be_bytes(packet[28..32].try_into().unwrap()))
+}
+
+#[test]
+fn sparse_routed_flow_is_delivered_beside_a_backlog_at_the_minimum_rate() {
+    const QUERY_COUNT: u32 = 100;
+    for has_routed_backlog in [false, true] {
+        let mut pair = Pair::new();
+        pair.start_transfer(SHOP, Class::Bulk, 300_000);
+        for number in 0..QUERY_COUNT {
+            let (now, shop) = (pair.now, &mut pair.sessions[SHOP]);
+            let limits = RateLimits { video: None, bulk: std::num::NonZero::new(8000) };
+            shop.set_rate_limits(now, limits);
+            shop.send_routed(now, Class::Bulk, 1, &build_udp_packet(number, 200)).unwrap();
+            for _ in (0..5).filter(|_| has_routed_backlog) {
+                shop.send_routed(now, Class::Bulk, 2, &build_udp_packet(u32::MAX, 1400)).unwrap();
+            }
+            pair.run_for(60, |_, _| false);
+            // The other flow's first packet is sparse too, and takes 0.2 s at that rate.
+            let is_delivered = list_numbers(&pair.routed_packets[0]).any(|it| it == number);
+            assert!(
+                is_delivered || (has_routed_backlog && number < 10),
+                "query {number}, has_routed_backlog {has_routed_backlog}"
+            );
+        }
+        let queries = list_numbers(&pair.routed_packets[0]).filter(|&it| it != u32::MAX);
+        assert!(queries.eq(0..QUERY_COUNT));
+        let read_length = pair.read_lengths[CONNECTOR];
+        assert!((15_000..60_000).contains(&read_length), "the stream had {read_length} bytes");
+    }
+}
+
+/// The bursts exceed the queue's size, and the steady flow only its path.
+#[test]
+fn every_routed_datagram_of_a_flood_is_delivered_or_refused() {
+    for (burst_count, burst_length) in [(1, 5000), (1000, 2)] {
+        let mut pair = Pair::new();
+        for first in (0..burst_count).map(|burst| burst * burst_length) {
+            for number in first..first + burst_length {
+                let packet = build_udp_packet(number, 1400);
+                pair.sessions[SHOP].send_routed(pair.now, Class::Bulk, 1, &packet).unwrap();
+            }
+            pair.run_for(1, |_, _| false);
+        }
+        pair.run_for(2000, |_, _| false);
+        assert!(pair.routed_packets.iter().all(|packets| !packets.is_empty()));
+        let mut numbers = Vec::from_iter(list_numbers(&pair.routed_packets.concat()));
+        numbers.sort_unstable();
+        assert!(numbers.into_iter().eq(0..burst_count * burst_length), "{burst_count} bursts");
+    }
 }
 
 #[test]

@@ -177,6 +177,11 @@ impl SubflowSet {
         self.slots[index.0].current.as_ref().is_some_and(|subflow| subflow.is_usable())
     }
 
+    /// Whether a packet of `class` can be expected to cross `path`, whose latest signal is `signal`.
+    pub(crate) fn is_working(&self, path: usize, class: Class, signal: &PathSignal) -> bool {
+        signal.is_up() && !signal.is_suspect && self.is_usable(SubflowIndex::new(path, class))
+    }
+
     /// Whether both ends can use the subflow.
     pub(crate) fn is_confirmed(&self, index: SubflowIndex) -> bool {
         let subflow = self.slots[index.0].current.as_ref();

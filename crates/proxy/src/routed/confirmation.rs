@@ -8,6 +8,7 @@ use nestgate_wire::{Class, SpareCapacity, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{Fragment, IPV6_FRAGMENT_HEADER, is_ipv4, parse_fragment};
+use crate::event::SessionEvent;
 use crate::message::DatagramReceipt;
 
 /// A packet counts as lost without a receipt after one RTT and this time, which covers three reports.
@@ -110,8 +111,17 @@ impl UnconfirmedPackets {
         self.classes.iter_mut().for_each(|class| class.packets.release_spare_capacity());
     }
 
+    /// Returns an event for each UDP packet of `dropped`, which a queue has not sent.
+    pub(crate) fn build_refusals(
+        &mut self,
+        dropped: Vec<Vec<u8>>,
+    ) -> impl Iterator<Item = SessionEvent> {
+        let quotes = dropped.into_iter().filter_map(|packet| self.build_quote(&packet));
+        quotes.map(SessionEvent::RoutedExpired)
+    }
+
     /// What an error about `packet` must quote; `None` unless it is UDP with a known first fragment.
-    pub(crate) fn build_quote(&mut self, packet: &[u8]) -> Option<Vec<u8>> {
+    fn build_quote(&mut self, packet: &[u8]) -> Option<Vec<u8>> {
         let quote = is_udp(packet).then(|| packet[..packet.len().min(QUOTE_LENGTH)].to_vec())?;
         match parse_fragment(packet) {
             None => {}

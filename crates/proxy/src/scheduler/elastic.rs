@@ -166,6 +166,9 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     pub(super) fn send_elastic_traffic(&mut self, path: usize) -> bool {
         let has_backlog = self.send_bursts(path);
         self.paths[path].shares.has_backlog = has_backlog;
+        for class in [Class::Video, Class::Bulk] {
+            self.send_overdue_routed(path, class);
+        }
         if has_backlog {
             self.timeout = self.timeout.min(self.paths[path].pacer.get_send_time());
         }

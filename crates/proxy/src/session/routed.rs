@@ -5,7 +5,6 @@ use nestgate_wire::{Class, Timestamp};
 use super::Session;
 use crate::event::SessionEvent;
 use crate::message::ControlMessage;
-use crate::quic::subflow_set::SubflowIndex;
 use crate::routed::RoutedQueue;
 
 /// The longest ICMP error on the control flow. A gateway's own errors are shorter.
@@ -40,11 +39,9 @@ impl Session {
     pub(super) fn expire_routed_packets(&mut self, now: Timestamp) {
         self.report_unconfirmed_packets(now);
         for class in Class::ALL {
-            let has_path = self.adjusted_routes.get_routed_path(class).is_some_and(|path| {
-                let signal = self.get_signal(path);
-                let has_subflow = self.subflows.is_usable(SubflowIndex::new(path, class));
-                signal.is_up() && !signal.is_suspect && has_subflow
-            });
+            let path = self.adjusted_routes.get_routed_path(class);
+            let has_path =
+                path.is_some_and(|it| self.subflows.is_working(it, class, self.get_signal(it)));
             let packets = self.routed[class as usize].extract_stalled_packets(now, has_path);
             self.drop_routed_packets(class, packets);
         }
@@ -67,12 +64,7 @@ impl Session {
     }
 
     fn drop_routed_packets(&mut self, class: Class, packets: Vec<Vec<u8>>) {
-        for packet in packets {
-            if let Some(quote) = self.unconfirmed_routed.build_quote(&packet) {
-                self.expire_routed(class, quote);
-            } else {
-                self.routed[class as usize].drop_count += 1;
-            }
-        }
+        self.routed[class as usize].drop_count += packets.len() as u64;
+        self.flows.events.extend(self.unconfirmed_routed.build_refusals(packets));
     }
 }
