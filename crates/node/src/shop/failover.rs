@@ -52,6 +52,8 @@ pub(super) struct Failover {
     connectors: Option<Comparison>,
     /// The hub of a voluntary move, and its time.
     planned: Option<(GatewayId, Timestamp)>,
+    /// While the active hub is full: the earlier value of `planned`, which applies again afterwards.
+    planned_before_overload: Option<Option<(GatewayId, Timestamp)>>,
     /// See [`Self::postpone_moves`].
     postponed_until: Timestamp,
     /// For each uplink and class: whether link rules and the budget permit it.
@@ -289,6 +291,12 @@ impl Failover {
         rng: &mut StdRng,
     ) -> Option<Switch> {
         let active_link = &links[active];
+        // A shop that prefers the other hub would otherwise keep the short delay, and fill that one.
+        if active_link.get_state() == HubState::Full {
+            self.planned_before_overload.get_or_insert(self.planned);
+        } else if let Some(planned) = self.planned_before_overload.take() {
+            self.planned = planned;
+        }
         // The worst state of a hub that is worth the move, the hubs to consider, and the move's delay.
         let (worst_state, candidate_count, delays) = match active_link.get_state() {
             HubState::Draining => (HubState::Impaired, links.len(), Duration::ZERO..DRAIN_SPREAD),

@@ -249,6 +249,20 @@ fn impaired_hub_is_left_only_for_a_better_one_and_regained_slowly() {
 }
 
 #[test]
+fn return_keeps_its_time_if_an_overload_ends_before_the_move() {
+    let mut fixture = Fixture::new();
+    fixture.active = 1;
+    assert_eq!(fixture.run_until_switch(1, |_, _| false), None);
+    let return_at = fixture.now + Duration::from_secs(50);
+    fixture.failover.planned.as_mut().unwrap().1 = return_at;
+    for is_full in [true, false] {
+        fixture.pool.links[1].load.record_state(fixture.now, is_full);
+        assert_eq!(fixture.run_until_switch(1000, |_, _| false), None);
+        assert_eq!(fixture.failover.get_move_time() == return_at, !is_full);
+    }
+}
+
+#[test]
 fn postponement_delays_a_return_but_not_the_move_from_an_impaired_hub() {
     let mut fixture = Fixture::new();
     fixture.active = 1;
