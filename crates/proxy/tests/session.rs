@@ -350,6 +350,23 @@ fn lost_packet_of_bulk_is_sent_again_once_also_if_it_is_the_last() {
     }
 }
 
+/// The signals show no loss, as for a leg whose buffer holds only the start of each burst.
+#[test]
+fn bulk_arrives_although_every_long_packet_loses_a_segment() {
+    let mut pair = Pair::new();
+    pair.batch_times[SHOP] = Duration::from_millis(20);
+    pair.start_transfer(SHOP, Class::Bulk, 200_000);
+    let drop_count = Cell::new(0);
+    pair.run_for(10_000, |_, packet| {
+        // A segment ends with its index, the number of segments and a marker.
+        let is_dropped = matches!(packet.payload, [.., 4, _, 0xff]);
+        drop_count.set(drop_count.get() + usize::from(is_dropped));
+        is_dropped
+    });
+    assert_eq!(pair.read_lengths[CONNECTOR], 200_000);
+    assert!(drop_count.get() > 0);
+}
+
 #[test]
 fn lost_reports_cause_no_retransmission_of_bulk() {
     let mut pair = Pair::new();

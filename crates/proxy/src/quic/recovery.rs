@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
+use nestgate_wire::frame::MAX_INNER_PACKET;
 
 use crate::message::PacketReceipt;
 
@@ -144,6 +145,38 @@ impl ProbeTimer {
     pub(crate) fn back_off(&mut self, now: Timestamp) {
         self.interval = (2 * self.interval).clamp(PROBE_DELAY, MAX_PROBE_INTERVAL);
         self.expires_at = now + self.interval;
+    }
+}
+
+/// Shortens the packets of a subflow that loses long ones.
+///
+/// A path's loss estimate covers only its uplink. If a leg drops a segment of every long packet, as
+/// a short buffer does at the end of each burst, the same packets would be repeated forever.
+pub(crate) struct LengthLimit {
+    max_length: usize,
+}
+
+impl Default for LengthLimit {
+    fn default() -> Self {
+        Self { max_length: usize::MAX }
+    }
+}
+
+impl LengthLimit {
+    /// The limit grows by the bytes received over this. It settles where 8% of the packets are lost.
+    const GROWTH_DIVISOR: usize = 16;
+
+    pub(crate) fn get_max_length(&self) -> usize {
+        self.max_length
+    }
+
+    /// Takes the outcome of a packet with `length` bytes of chunks.
+    pub(crate) fn record_outcome(&mut self, length: usize, is_received: bool) {
+        if is_received {
+            self.max_length = self.max_length.saturating_add(length / Self::GROWTH_DIVISOR);
+        } else if length > MAX_INNER_PACKET {
+            self.max_length = self.max_length.min(length / 2);
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use crate::quic::connection::{
 };
 use crate::quic::direct::{DirectChannel, is_direct_packet};
 use crate::quic::handshake_repeater::{HandshakeRepeater, ResponseRepeater};
-use crate::quic::recovery::{ProbeTimer, ReceivedPackets};
+use crate::quic::recovery::{LengthLimit, ProbeTimer, ReceivedPackets};
 use crate::quic::segment::{SEGMENT_MARKER, SegmentedPacket};
 
 /// The most out-of-order pieces of a subflow's stream: 128 MB in full packets.
@@ -125,6 +125,7 @@ pub(crate) struct Subflow {
 #[derive(Default)]
 pub(crate) struct ElasticState {
     pub(crate) probe_timer: ProbeTimer,
+    pub(crate) length_limit: LengthLimit,
     /// The number of the next packet of chunks.
     pub(crate) next_number: u64,
     /// The latest packet, while the pacer holds back some of its segments.
@@ -450,7 +451,13 @@ impl Subflow {
         self.is_confirmed = true;
         let stream_index = self.connection.get_send_stream_index();
         let mut resolve_chunks = |(end, is_received): (u64, bool)| {
+            let mut packet_length = 0;
             while let Some(chunk) = self.sent_chunks.pop_front_if(|chunk| chunk.position <= end) {
+                packet_length += (chunk.range.end - chunk.range.start) as usize;
+                if self.sent_chunks.front().is_none_or(|next| next.position != chunk.position) {
+                    let length = std::mem::take(&mut packet_length);
+                    self.elastic.length_limit.record_outcome(length, is_received);
+                }
                 if is_received {
                     self.stalled_since = None;
                 } else {

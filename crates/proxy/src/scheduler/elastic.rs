@@ -323,16 +323,17 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             rate = rate.min(limit);
         }
         let batch_time = self.batch_time.max(self.flows.coalescer.peer_batch_time.as_secs_f64());
+        let Some(subflow) = self.subflows.get_usable(SubflowIndex::new(path, class)) else {
+            return 0;
+        };
         let byte_count = (rate * MAX_PACKET_TIME.max(BURSTS_PER_PACKET * batch_time))
-            .min(sender.shares.get_path_rate(rate) * MAX_ACTUAL_PACKET_TIME);
+            .min(sender.shares.get_path_rate(rate) * MAX_ACTUAL_PACKET_TIME)
+            .min(subflow.elastic.length_limit.get_max_length() as f64);
         let packet_length =
             match compute_segment_count(byte_count, sender.controller.signal.loss, segment_size) {
                 1 => segment_size,
                 segment_count => segment_count * (segment_size - TRAILER_LENGTH),
             };
-        let Some(subflow) = self.subflows.get_usable(SubflowIndex::new(path, class)) else {
-            return 0;
-        };
         let capacity = packet_length - 1 - sender.overhead.get_overhead();
         let mut writer = ChunkWriter::for_datagram(self.now, subflow, capacity);
         super::fill_packet(self.now, &mut writer, self.flows, class, skip, &sender.shares);
