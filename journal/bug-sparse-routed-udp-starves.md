@@ -1,6 +1,6 @@
 # Sparse routed UDP starved beside video and bulk, and vanished without an error
 
-An independent model tester saw DNS queries vanish for up to 5 s. The case is `overload-6`.
+An independent model tester saw DNS queries vanish for up to 5 s. The cases are `overload-6` and `trace-4`.
 
 ## Symptom
 
@@ -29,5 +29,5 @@ routed UDP flood.
 
 ## Tests
 
-`overload-6`, and in `crates/proxy/tests/session.rs`, `sparse_routed_flow_is_delivered_beside_a_backlog_at_the_minimum_rate`
+`overload-6`, `trace-4`, and in `crates/proxy/tests/session.rs`, `sparse_routed_flow_is_delivered_beside_a_backlog_at_the_minimum_rate`
 and `every_routed_datagram_of_a_flood_is_delivered_or_refused`.

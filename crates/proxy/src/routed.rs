@@ -29,6 +29,8 @@ const MAX_SOJOURN: Duration = Duration::from_millis(500);
 /// The most bytes and flow queues of one class. Above the first, the longest queue loses packets.
 const MAX_BYTES: usize = 4 << 20;
 const BUCKET_COUNT: u64 = 1024;
+/// A flow that has since queued more than this has no sparse packets: they only began its burst.
+const MAX_SPARSE_BYTES: usize = 2 * ROUTED_MTU;
 
 const NOT_ECT: u8 = 0;
 const ECT_1: u8 = 1;
@@ -187,7 +189,8 @@ impl RoutedQueue {
 
     fn find_sparse_flow(&mut self) -> Option<(u64, Timestamp)> {
         self.sparse.find_next_entry(|bucket, queued_at| {
-            let oldest = self.flows.get(&bucket).and_then(|flow| flow.packets.front());
+            let flow = self.flows.get(&bucket).filter(|flow| flow.byte_count <= MAX_SPARSE_BYTES);
+            let oldest = flow.and_then(|flow| flow.packets.front());
             oldest.is_some_and(|oldest| oldest.0 <= queued_at)
         })
     }

@@ -535,19 +535,13 @@ fn sparse_routed_flow_is_delivered_beside_a_backlog_at_the_minimum_rate() {
             let limits = RateLimits { video: None, bulk: std::num::NonZero::new(8000) };
             shop.set_rate_limits(now, limits);
             shop.send_routed(now, Class::Bulk, 1, &build_udp_packet(number, 200)).unwrap();
-            for _ in (0..5).filter(|_| has_routed_backlog) {
+            for _ in (0..20).filter(|_| has_routed_backlog) {
                 shop.send_routed(now, Class::Bulk, 2, &build_udp_packet(u32::MAX, 1400)).unwrap();
             }
             pair.run_for(60, |_, _| false);
-            // The other flow's first packet is sparse too, and takes 0.2 s at that rate.
             let is_delivered = list_numbers(&pair.routed_packets[0]).any(|it| it == number);
-            assert!(
-                is_delivered || (has_routed_backlog && number < 10),
-                "query {number}, has_routed_backlog {has_routed_backlog}"
-            );
+            assert!(is_delivered, "query {number}, has_routed_backlog {has_routed_backlog}");
         }
-        let queries = list_numbers(&pair.routed_packets[0]).filter(|&it| it != u32::MAX);
-        assert!(queries.eq(0..QUERY_COUNT));
         let read_length = pair.read_lengths[CONNECTOR];
         assert!((15_000..60_000).contains(&read_length), "the stream had {read_length} bytes");
     }

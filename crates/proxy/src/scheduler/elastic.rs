@@ -25,7 +25,7 @@ const MAX_IDLE_BULK_CREDIT: f64 = 1500.0;
 const AVERAGE_TIME: f64 = 0.5;
 /// The segments of a packet take at most this many seconds at the path's rate. A receiver can read
 /// none of the packet before the last one, and other streams wait behind them.
-const MAX_PACKET_TIME: f64 = 0.016;
+pub(super) const MAX_PACKET_TIME: f64 = 0.016;
 /// While either end is short of CPU time, a packet holds this many bursts if that is more.
 const BURSTS_PER_PACKET: f64 = 16.0;
 /// At the rate that a backlog has really had, a packet takes at most this many seconds. If either end

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use nestgate_wire::{Class, encode_record};
 
+use super::elastic::MAX_PACKET_TIME;
 use super::{Content, Scheduler};
 use crate::message::DatagramHeader;
 use crate::packet::InnerPacket;
@@ -31,7 +32,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             Class::Payment | Class::Voice => 1,
             Class::Video | Class::Bulk => {
                 let packet_size = self.get_packet_size(path).min(ROUTED_MTU);
-                burst * packet_size - packet_size / 2
+                // Under a rate limit, the streams' turn is one packet of this length.
+                let rate = self.session_limiter.get_packet_rate(self.now, class);
+                let max_bytes = rate.map_or(usize::MAX, |rate| (rate * MAX_PACKET_TIME) as usize);
+                (burst * packet_size).min(max_bytes.max(packet_size)) - packet_size / 2
             }
         };
         let (rtt, mut bytes) = (self.get_base_rtt(path), 0);
