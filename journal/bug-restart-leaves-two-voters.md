@@ -32,6 +32,7 @@ Let member 3 lag, and let member 2 never return after a power failure. If member
 write of members 1 and 2, both remaining disks are bit for bit those of a run without that write, in which they must
 serve. Only a third party can tell the runs apart. The hubs and the operator are that party: their signed copies [block
 such a store](bug-running-hub-ignores-rollback.md) and [restore its inventory](bug-revocation-undone-after-rollback.md).
+So is member 2, [if it does return](bug-returning-member-discards-confirmed-push.md).
 
 ## Cost
 

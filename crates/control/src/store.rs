@@ -34,6 +34,7 @@ mod inventory_patch;
 mod member;
 mod policies;
 mod rollback;
+mod salvage;
 mod signed_inventory;
 #[cfg(test)]
 mod tests;

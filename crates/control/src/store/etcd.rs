@@ -30,6 +30,8 @@ use super::backend::{
 use crate::config::EtcdConfig;
 
 const KEY_PREFIX: &str = "/nestgate/";
+/// It never exists.
+const BARRIER_KEY: &str = "members/barrier";
 /// The start of every value, with the format version. The cluster's identifier at the time of the
 /// write, a random nonce and the content follow.
 const MAGIC: &[u8; 8] = b"NGETCD\0\x01";
@@ -82,6 +84,11 @@ impl EtcdBackend {
     pub(super) fn call_method(&self, method: &str, request: &Value) -> anyhow::Result<Value> {
         let timeout = if method == "kv/range" { RESPONSE_TIMEOUT } else { WRITE_TIMEOUT };
         self.call_method_within(method, request, timeout)
+    }
+
+    /// Commits an entry in Raft's log that changes nothing, and that even a full store accepts.
+    pub(super) fn commit_barrier(&self) -> anyhow::Result<()> {
+        self.delete(BARRIER_KEY)
     }
 
     /// `timeout` limits the wait for each member's response.
@@ -224,7 +231,12 @@ impl Backend for EtcdBackend {
         value: &[u8],
         preconditions: &[Precondition],
     ) -> anyhow::Result<bool> {
-        self.swap_value_with_receipt(key, value, preconditions)
+        let is_committed = self.swap_value_with_receipt(key, value, preconditions)?;
+        // A member's disk can show the commit without the other members only after the next entry.
+        if is_committed && let Err(error) = self.commit_barrier() {
+            tracing::debug!("cannot commit an entry after {key}: {error:#}");
+        }
+        Ok(is_committed)
     }
 
     fn delete_range(&self, prefix: &str, end: &str) -> anyhow::Result<()> {

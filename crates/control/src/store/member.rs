@@ -10,8 +10,10 @@ mod launch;
 mod program;
 mod recovery;
 mod renewal;
+mod salvage;
 
 use std::fs;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -31,6 +33,9 @@ use crate::config::{CONFIG_SCHEMA, EtcdConfig, create_directory, generate_seed, 
 
 /// etcd's default of 1.5 MiB holds an inventory of about 10,000 shops.
 const MAX_REQUEST_BYTES: usize = 16 << 20;
+
+/// etcd allocates two log files of 64 MB.
+const LOG_BYTES: u64 = 128_000_000;
 
 /// The directory of the credentials of hubs and connectors, and the subject of their certificate.
 const GATEWAY_NAME: &str = "gateway";
@@ -259,6 +264,25 @@ impl EtcdMember {
         format_peer_url(self.addresses[self.index])
     }
 
+    /// Fails if this user cannot read the data, as after a restore by another user.
+    fn has_data(&self) -> anyhow::Result<bool> {
+        let path = self.get_etcd_directory().join("member/wal");
+        path.try_exists().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn connect_to_peers(&self) -> anyhow::Result<EtcdBackend> {
+        let addresses = self.list_peer_addresses();
+        // A sole member answers for itself.
+        let addresses = if addresses.is_empty() { &self.addresses } else { &addresses };
+        EtcdBackend::new(&build_client_config(&self.directory, addresses.iter()))
+    }
+
+    fn list_peer_addresses(&self) -> Vec<SocketAddr> {
+        let mut addresses = self.addresses.clone();
+        addresses.remove(self.index);
+        addresses
+    }
+
     fn get_etcd_directory(&self) -> PathBuf {
         self.get_data_directory().join("etcd")
     }
@@ -292,6 +316,18 @@ fn build_peer_config(directory: &Path) -> EtcdConfig {
         certificate_file: directory.join("peer.pem"),
         key_file: directory.join("peer.key"),
     }
+}
+
+fn delete_directory(path: &Path) -> anyhow::Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot delete {}", path.display())),
+    }
+}
+
+fn get_free_bytes(directory: &Path) -> anyhow::Result<u64> {
+    let statistics = nix::sys::statvfs::statvfs(directory)?;
+    Ok(statistics.blocks_available() * statistics.fragment_size())
 }
 
 fn get_member_name(index: usize) -> String {

@@ -8,7 +8,7 @@ use super::backend::{Entry, Precondition};
 use super::{POLICY_KEY, Store, get_unix_time, retry_swap};
 
 const NO_POLICY_MESSAGE: &str = "the store has no policy; run `nestgate policy push`";
-const HISTORY_PREFIX: &str = "history/";
+pub(super) const HISTORY_PREFIX: &str = "history/";
 /// The most superseded versions that are kept. Of the largest size, they take an eighth of etcd's
 /// default quota.
 const MAX_HISTORY_LENGTH: usize = 1000;

@@ -82,7 +82,7 @@ pub(super) struct VerifiedInventory {
 }
 
 impl VerifiedInventory {
-    fn new(inventory: Inventory, signature: Option<InventorySignature>) -> Self {
+    pub(super) fn new(inventory: Inventory, signature: Option<InventorySignature>) -> Self {
         let (claims, lost_revocations, lost_shops, lost_branches, change_log) = Default::default();
         Self {
             inventory,
@@ -123,7 +123,7 @@ impl VerifiedInventory {
         self.signature.as_ref().map_or(0, |it| it.key_chain.list_retired_keys().len())
     }
 
-    fn get_branch(&self) -> Branch<'_> {
+    pub(super) fn get_branch(&self) -> Branch<'_> {
         let (sequence, log) = (self.get_sequence(), self.change_log.as_ref());
         Branch { inventory: &self.inventory, sequence, log }
     }
@@ -265,7 +265,7 @@ impl VerifiedInventory {
         self.signature.as_ref().map(|it| it.key_chain.clone()).unwrap_or_default()
     }
 
-    fn get_sequence(&self) -> u64 {
+    pub(super) fn get_sequence(&self) -> u64 {
         self.signature.as_ref().map_or(0, |it| it.sequence)
     }
 }
@@ -531,11 +531,22 @@ impl Store {
 
     /// Writes the claims that this client has verified, and that the store has lost since.
     pub(super) fn restore_claims(&self, state: &InventoryState) -> anyhow::Result<()> {
+        let inventory = state.verified.merge_lost_changes();
+        self.write_missing_claims(&inventory, &state.verified.claims, &state.stored_claims)
+    }
+
+    /// Writes those of `claims` that are for unused tokens of `inventory`, and not in `stored_claims`.
+    pub(super) fn write_missing_claims(
+        &self,
+        inventory: &Inventory,
+        claims: &Claims,
+        stored_claims: &[Claim],
+    ) -> anyhow::Result<()> {
         let stored_claims: Claims =
-            state.stored_claims.iter().map(|claim| (claim.token_key, *claim)).collect();
+            stored_claims.iter().map(|claim| (claim.token_key, *claim)).collect();
         let mut has_written = false;
-        for token in state.verified.merge_lost_changes().iter_unused_tokens() {
-            let claim = state.verified.claims.get(&token.public_key);
+        for token in inventory.iter_unused_tokens() {
+            let claim = claims.get(&token.public_key);
             if let Some(claim) = claim.filter(|it| stored_claims.get(&it.token_key) != Some(it)) {
                 has_written |= self.write_claim(&token, claim)? == Some(*claim);
             }

@@ -90,8 +90,9 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Filter { member } => EtcdMember::load(&member)?.run_filter(),
         Command::Promote { member, parent_pid } => {
             let member = EtcdMember::load(&member)?;
+            let mut stalled_since = None;
             while parent_id() == parent_pid
-                && let Err(error) = member.promote()
+                && let Err(error) = member.promote(&mut stalled_since)
             {
                 tracing::debug!("cannot promote the member yet: {error:#}");
                 std::thread::sleep(PROMOTION_RETRY_DELAY);

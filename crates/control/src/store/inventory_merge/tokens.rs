@@ -20,7 +20,7 @@ use super::{
 pub(super) struct TokenHistory {
     /// The tokens with sequence numbers up to this one count as known.
     start: u64,
-    /// The sequence numbers of the later tokens that the branch has known.
+    /// The sequence numbers of the later commits whose tokens the branch has known.
     known_sequences: BTreeSet<u64>,
     last_restore: Option<Restore>,
     /// The sequence number of the last rotation of the policy key, or 0.
@@ -164,6 +164,11 @@ impl Branch<'_> {
             }
         }
         changes
+    }
+
+    /// Whether the commit with `sequence` is certainly no predecessor of this branch.
+    pub(in super::super) fn lacks_commit(&self, sequence: u64) -> bool {
+        self.log.map_or(sequence > self.sequence, |log| log.tokens.is_unknown(sequence))
     }
 
     /// The sequence number after which `part` of the shop at `index` has not changed.

@@ -5,6 +5,8 @@
 //! | replaces every file | the inode number in `data/identity` |
 //! | overwrites every file, as `cp -a` does | a symbolic link, which it must create anew |
 //! | skips unchanged files, as `rsync -a` does | a log file whose modification time was set back |
+//!
+//! The file `marker` names the link's inode. Only a change of attributes or a copy of every file touches it.
 
 use std::fs::{self, DirBuilder, Metadata};
 use std::io::{self, ErrorKind, Write};
@@ -21,8 +23,9 @@ use crate::store::replace_file;
 
 /// Above the difference between two timestamps that one system call sets.
 const TIMESTAMP_TOLERANCE: Duration = Duration::from_millis(20);
-/// Above the time in which a recursive `chown` or `chmod` gets from a directory to its files.
+/// Above the time in which a recursive `chown` or `chmod` gets from one file to another.
 const RECURSION_DURATION: Duration = Duration::from_secs(2);
+const MARKER_NAME: &str = "marker";
 
 impl EtcdMember {
     /// Marks the data as the original.
@@ -34,9 +37,15 @@ impl EtcdMember {
             match symlink("../../identity", &link) {
                 Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
                 result => result,
-            }
+            }?;
+            fs::symlink_metadata(&link).map(|metadata| get_file_identity(&metadata))
         };
-        create_link().with_context(|| format!("cannot create {}", link.display()))?;
+        let link_identity =
+            create_link().with_context(|| format!("cannot create {}", link.display()))?;
+        let marker = self.get_member_directory().join(MARKER_NAME);
+        if !fs::read(&marker).is_ok_and(|bytes| bytes == link_identity) {
+            replace_file(&marker, |file| file.write_all(&link_identity))?;
+        }
         replace_file(&self.get_identity_path(), |file| {
             file.write_all(&get_file_identity(&file.metadata()?))
         })
@@ -48,8 +57,8 @@ impl EtcdMember {
             let path = self.get_identity_path();
             let identity = fs::metadata(&path)?;
             let link = fs::symlink_metadata(self.get_link_path());
-            let times = link.and_then(|link| Ok((link.created()?, identity.created()?)));
-            let is_link_new = times.is_ok_and(|(link, file)| link > file + TIMESTAMP_TOLERANCE);
+            let is_link_new = fs::read(self.get_member_directory().join(MARKER_NAME))
+                .is_ok_and(|bytes| !link.is_ok_and(|link| bytes == get_file_identity(&link)));
             io::Result::Ok(
                 fs::read(&path)? == get_file_identity(&identity)
                     && !is_link_new
@@ -77,7 +86,8 @@ impl EtcdMember {
 fn has_copied_log_file(member_directory: &Path, since: SystemTime) -> io::Result<bool> {
     let log_directory = member_directory.join("wal");
     let last_rename = fs::metadata(&log_directory)?.modified()?;
-    let last_recursion = get_change_time(&fs::metadata(member_directory)?);
+    let references = [member_directory.join(MARKER_NAME), member_directory.to_owned()];
+    let recursions = references.map(|path| fs::metadata(path).map(|it| get_change_time(&it)));
     for entry in fs::read_dir(log_directory)? {
         let entry = entry?;
         let metadata = entry.metadata()?;
@@ -88,8 +98,11 @@ fn has_copied_log_file(member_directory: &Path, since: SystemTime) -> io::Result
         }
         let is_replaced = metadata.created().is_ok_and(|it| it > last_write);
         let is_renamed = changed_at <= last_rename + TIMESTAMP_TOLERANCE;
-        let distance = changed_at.duration_since(last_recursion).unwrap_or_else(|it| it.duration());
-        if is_replaced || !(is_renamed || distance <= RECURSION_DURATION) {
+        let is_in_recursion = recursions.iter().flatten().any(|time| {
+            changed_at.duration_since(*time).unwrap_or_else(|it| it.duration())
+                <= RECURSION_DURATION
+        });
+        if is_replaced || !(is_renamed || is_in_recursion) {
             return Ok(true);
         }
     }
@@ -111,6 +124,8 @@ mod tests {
         let cases = [
             ("true", true),
             ("chmod -R g+r data", true),
+            ("find data/etcd -type f -exec chmod g+r {} +", true),
+            ("cp -al data links", true),
             ("chown -R $(id -u) data/etcd", true),
             ("cd data/etcd/member/wal; echo 3 > 0.tmp; sleep 0.1; mv 0.tmp 1.wal", true),
             ("mv data moved; mv moved data", true),

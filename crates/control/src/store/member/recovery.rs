@@ -9,7 +9,7 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,10 @@ use serde_json::{Value, json};
 use tracing::{info, warn};
 
 use super::program::{ChildProcess, EtcdVersion, run_program};
-use super::{EtcdMember, MemberLaunch, build_client_config, format_peer_url, get_peer_address};
+use super::{
+    EtcdMember, LOG_BYTES, MemberLaunch, build_client_config, delete_directory, format_peer_url,
+    get_free_bytes, get_peer_address,
+};
 use crate::config::create_directory;
 use crate::durable_file::acquire_lock_within;
 use crate::store::POLICY_KEY;
@@ -39,10 +42,6 @@ const LEARNER_TIMEOUT: Duration = Duration::from_secs(300);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Far above the time that a killed process takes to release its lock.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
-/// etcd allocates two log files of 64 MB.
-const LOG_BYTES: u64 = 128_000_000;
-/// It never exists. Its deletion is an entry in Raft's log, which even a full store accepts.
-const BARRIER_KEY: &str = "members/barrier";
 
 /// What the operator has asserted about a member's data.
 #[derive(Clone, Copy, Debug, Default)]
@@ -84,7 +83,13 @@ impl EtcdMember {
     }
 
     /// Makes this member a voter if it is a learner. It fails until the member has caught up.
-    pub fn promote(&self) -> anyhow::Result<()> {
+    /// `stalled_since` must be `None` at the first call.
+    ///
+    /// A member that has started without a quorum can have entries that the elected leader lacks, and
+    /// then never catches up. This removes it from the cluster, so that etcd exits and its next start
+    /// rejoins.
+    pub fn promote(&self, stalled_since: &mut Option<Instant>) -> anyhow::Result<()> {
+        let previous_stall = stalled_since.take();
         let peers = self.connect_to_peers()?;
         let members = list_members(&peers)?;
         let member = self.find_own_entry(&members).context("it is not in the cluster")?;
@@ -92,7 +97,16 @@ impl EtcdMember {
             peers.call_method("cluster/member/promote", &json!({ "ID": member["ID"] }))?;
         }
         // Members store that the promotion is committed only together with the next entry.
-        self.connect_to_member(self.addresses[self.index])?.delete(BARRIER_KEY)?;
+        let result = self.connect_to_member(self.addresses[self.index])?.commit_barrier();
+        let has_diverged = self.restore_salvaged_state()?;
+        if result.is_err() {
+            let since = stalled_since.insert(previous_stall.unwrap_or_else(Instant::now));
+            if has_diverged || since.elapsed() >= CATCH_UP_TIMEOUT {
+                warn!("leaving the cluster, as this member cannot catch up; start it again");
+                peers.call_method("cluster/member/remove", &json!({ "ID": member["ID"] }))?;
+            }
+        }
+        result?;
         delete_directory(&self.get_previous_directory())?;
         info!("the member votes");
         Ok(())
@@ -143,6 +157,7 @@ impl EtcdMember {
                 .context("restore a backup, or see `nestgate store run --help`")?;
             return Ok(None);
         }
+        self.salvage_state();
         let peers = self.connect_to_peers()?;
         let quorum_size = self.addresses.len() / 2 + 1;
         let mut election_start = None;
@@ -161,7 +176,7 @@ impl EtcdMember {
                 && election_start.get_or_insert_with(Instant::now).elapsed() < ELECTION_TIMEOUT;
             let result = if has_quorum {
                 self.check_peer_versions(version)?;
-                match self.commit_barrier(&peers) {
+                match self.update_peers(&peers, &mut is_data_usable) {
                     Err(error) => Err(error),
                     Ok(true) if is_data_usable => {
                         if self.catch_up_with_data(version, &peers, lock)? {
@@ -196,9 +211,11 @@ impl EtcdMember {
         }
     }
 
-    /// Makes the other members commit an entry without this one, and returns whether it is a voter.
-    fn commit_barrier(&self, peers: &EtcdBackend) -> anyhow::Result<bool> {
-        peers.delete(BARRIER_KEY)?;
+    /// Makes the other members commit an entry without this one, and gives them what only its data has.
+    /// Returns whether it is a voter.
+    fn update_peers(&self, peers: &EtcdBackend, is_data_usable: &mut bool) -> anyhow::Result<bool> {
+        peers.commit_barrier()?;
+        *is_data_usable &= !self.restore_salvaged_state()?;
         Ok(self.find_own_entry(&list_members(peers)?).is_some_and(|it| it["isLearner"] != true))
     }
 
@@ -224,7 +241,8 @@ impl EtcdMember {
                 warn!("etcd cannot use the data on the disk ({status})");
                 return Ok(false);
             }
-            if member.read_revision(POLICY_KEY).is_ok() {
+            // A member whose committed entries the cluster has lost still answers reads.
+            if member.read_revision(POLICY_KEY).and_then(|_| member.commit_barrier()).is_ok() {
                 return Ok(true);
             }
             if peers.read_revision(POLICY_KEY).is_err() {
@@ -240,20 +258,13 @@ impl EtcdMember {
         let status = peers.call_method("maintenance/status", &json!({})).unwrap_or_default();
         let required = LOG_BYTES + 2 * get_integer(&status["dbSize"]);
         let directory = self.get_data_directory();
-        let statistics = nix::sys::statvfs::statvfs(&directory)?;
-        let available = statistics.blocks_available() * statistics.fragment_size();
+        let available = get_free_bytes(&directory)?;
         ensure!(
             available >= required,
             "{} has {available} free bytes, and a learner needs {required}; its data is unchanged",
             directory.display()
         );
         Ok(())
-    }
-
-    /// Fails if this user cannot read the data, as after a restore by another user.
-    fn has_data(&self) -> anyhow::Result<bool> {
-        let path = self.get_etcd_directory().join("member/wal");
-        path.try_exists().with_context(|| format!("cannot read {}", path.display()))
     }
 
     /// Fails if the data is absent, or is a copy.
@@ -338,21 +349,8 @@ impl EtcdMember {
         Ok(self.format_members(|url| members.iter().any(|member| member["peerURLs"][0] == url)))
     }
 
-    fn connect_to_peers(&self) -> anyhow::Result<EtcdBackend> {
-        let addresses = self.list_peer_addresses();
-        // A sole member answers for itself.
-        let addresses = if addresses.is_empty() { &self.addresses } else { &addresses };
-        EtcdBackend::new(&build_client_config(&self.directory, addresses.iter()))
-    }
-
     fn connect_to_member(&self, address: SocketAddr) -> anyhow::Result<EtcdBackend> {
         EtcdBackend::new(&build_client_config(&self.directory, [address].iter()))
-    }
-
-    fn list_peer_addresses(&self) -> Vec<SocketAddr> {
-        let mut addresses = self.addresses.clone();
-        addresses.remove(self.index);
-        addresses
     }
 
     fn find_own_entry<'a>(&self, members: &'a [Value]) -> Option<&'a Value> {
@@ -375,13 +373,6 @@ enum Probe {
 impl Probe {
     fn is_listening(self) -> bool {
         self == Self::Listening
-    }
-}
-
-fn delete_directory(path: &Path) -> anyhow::Result<()> {
-    match fs::remove_dir_all(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        result => result.with_context(|| format!("cannot delete {}", path.display())),
     }
 }
 
