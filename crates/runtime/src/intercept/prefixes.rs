@@ -54,7 +54,8 @@ pub(super) struct RulePlan {
     /// The addresses of hubs and DNS servers that are in `contained_prefixes`, but on no LAN.
     pub(super) control_prefixes: Vec<IpNet>,
     /// A connector's interfaces toward the hubs, store members and DNS servers that are in
-    /// `prefixes`. A strict reverse-path filter would drop their answers.
+    /// `prefixes`, and in a pool toward the services. A strict reverse-path filter would drop their
+    /// answers, and the devices' packets that another connector sends to a server on this host.
     pub(super) control_names: BTreeSet<String>,
 }
 
@@ -108,14 +109,24 @@ impl RuleInputs {
         let transit_prefixes = aggregate_worker_prefixes(&lists);
         lists[0].extend(prefixes);
         let prefixes = aggregate_worker_prefixes(&lists);
-        let find_name = |address: IpNet| {
-            prefixes.iter().flatten().find(|prefix| prefix.contains(&address))?;
-            let main_routes = routes.iter().filter(|route| route.table == MAIN_TABLE);
-            let best = (main_routes.filter(|route| route.prefix.contains(&address)))
-                .max_by_key(|route| (route.prefix.prefix_len(), Reverse(route.metric)))?;
-            find_interface_name(best.interface_index)
+        let main_routes = routes.iter().filter(|route| route.table == MAIN_TABLE);
+        let find_route = |address: IpNet| {
+            (main_routes.clone().filter(|route| route.prefix.contains(&address)))
+                .max_by_key(|route| (route.prefix.prefix_len(), Reverse(route.metric)))
         };
-        let control_names = self.iter_control_addresses().filter_map(find_name).collect();
+        let is_intercepted =
+            |address: &IpNet| prefixes.iter().flatten().any(|prefix| prefix.contains(address));
+        let control_routes =
+            self.iter_control_addresses().filter(is_intercepted).filter_map(find_route);
+        let pooled = self.policy.iter().filter(|policy| policy.connectors().len() > 1);
+        let services = pooled.flat_map(|policy| policy.services()).flat_map(|it| &it.prefixes);
+        let service_routes = services.filter(|it| it.addr().is_ipv4()).flat_map(|service| {
+            let inner = main_routes.clone().filter(|route| service.contains(&route.prefix));
+            inner.chain(find_route(*service))
+        });
+        let indexes = control_routes.chain(service_routes).map(|route| route.interface_index);
+        let control_names =
+            BTreeSet::from_iter(indexes).into_iter().filter_map(find_interface_name).collect();
         RulePlan { prefixes, transit_prefixes, control_names, ..RulePlan::default() }
     }
 
