@@ -420,7 +420,12 @@ impl Gateway for Connector {
                 .sessions
                 .peers
                 .iter()
-                .map(|(_, peer)| peer.get_status(get_hub_name(peer)))
+                .map(|(_, peer)| {
+                    let mut status = peer.get_status(get_hub_name(peer));
+                    // The signals of a shop that is off stay as they were.
+                    status.connected &= !is_signal_overdue(now, peer);
+                    status
+                })
                 .collect(),
             classes: self.sessions.sum_counters(),
             drops: self.drops,

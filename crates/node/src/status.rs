@@ -105,7 +105,7 @@ pub struct SessionStatus {
     pub peer: String,
     /// The name of the hub that relays the session.
     pub hub: Option<String>,
-    /// Whether at least one subflow is usable.
+    /// Whether it has a subflow and a working path.
     pub connected: bool,
     /// The number of open flows.
     pub flow_count: usize,

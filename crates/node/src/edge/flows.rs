@@ -3,7 +3,7 @@
 use nestgate_proxy::{
     FlowId, FlowOpening, FlowProfile, FlowSummary, FlowTable, Session, SessionEvent, Side,
 };
-use nestgate_wire::{Class, FlowEnd, MAX_PATHS, ResetReason, Timestamp, Transport};
+use nestgate_wire::{Class, FlowEnd, ResetReason, Timestamp, Transport};
 
 use super::reopening::DetachedStream;
 use super::{RefusalCause, SessionTable};
@@ -49,8 +49,7 @@ impl<State> SessionTable<State> {
 
     /// Whether the session at `index` has a subflow and a working path.
     pub(super) fn is_reachable(&self, index: usize) -> bool {
-        let session = &self.peers[index].session;
-        session.is_connected() && (0..MAX_PATHS).any(|path| session.get_signal(path).is_up())
+        self.peers[index].is_reachable()
     }
 
     /// The index of the service of a flow in the session at `index`. A datagram flow can have been

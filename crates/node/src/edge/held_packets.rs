@@ -25,6 +25,11 @@ pub(super) struct HeldPackets {
 }
 
 impl HeldPackets {
+    /// A queue that holds packets until the first path, too.
+    pub(super) fn for_invitation(now: Timestamp) -> Self {
+        Self { packets: Vec::new(), expires_at: now + HOLD_TIME }
+    }
+
     /// Returns whether the packet is held.
     pub(super) fn hold_packet(&mut self, now: Timestamp, flow_hash: u64, bytes: &[u8]) -> bool {
         let is_held = now < self.expires_at && self.packets.len() < MAX_PACKET_COUNT;

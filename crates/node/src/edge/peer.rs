@@ -47,6 +47,12 @@ impl<State> Peer<State> {
         self.needs_routes = true;
     }
 
+    /// Whether the session has a subflow and a working path.
+    pub(super) fn is_reachable(&self) -> bool {
+        let has_path = (0..MAX_PATHS).any(|path| self.session.get_signal(path).is_up());
+        self.session.is_connected() && has_path
+    }
+
     pub(crate) fn get_status(&self, hub: Option<String>) -> SessionStatus {
         let rates = self
             .session
@@ -60,7 +66,7 @@ impl<State> Peer<State> {
             duplicated_bytes: counters.iter().map(|class| class.stream_bytes_duplicated).sum(),
             peer: self.name.clone(),
             hub,
-            connected: self.session.is_connected(),
+            connected: self.is_reachable(),
             flow_count: self.session.flows.get_flow_count(),
             rates_mbit: rates.map(|rate| rate * 8e-6).collect(),
             pinned_paths: self.session.get_routes().pinned,
@@ -93,14 +99,21 @@ impl<State> Peer<State> {
         self.update_held_packets(now);
     }
 
+    /// Lets a new session hold routed packets while its shop follows the invitation.
+    pub(crate) fn hold_first_packets(&mut self, now: Timestamp) {
+        self.held_packets = std::array::from_fn(|_| HeldPackets::for_invitation(now));
+    }
+
     fn update_held_packets(&mut self, now: Timestamp) {
+        // A connector learns of the uplinks with the first signal.
+        let has_uplinks = self.uplinks.iter().any(Option::is_some);
         for (class, queue) in Class::ALL.into_iter().zip(&mut self.held_packets) {
             let routes = self.session.get_routes();
             let is_shed = self.session.flows.is_class_shed(class);
             let has_path = routes.pinned[class as usize].is_some() && !is_shed;
             if !has_path {
-                queue
-                    .record_outage(now, is_shed || !routes.denied[class as usize].contains(&false));
+                let is_denied = has_uplinks && !routes.denied[class as usize].contains(&false);
+                queue.record_outage(now, is_shed || is_denied);
             }
             for packet in queue.take_expired(now) {
                 self.session.expire_routed(class, packet.bytes);
