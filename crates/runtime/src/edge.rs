@@ -292,6 +292,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         if priority == Priority::Elastic {
             self.read_tun_device(edge);
         }
+        self.dispatch_transit_resets(edge);
         if let Some(tun) = &mut self.tun {
             self.tcp.answer_syns(&self.raw, tun);
         }

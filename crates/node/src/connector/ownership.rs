@@ -389,6 +389,13 @@ impl Connector {
         presence: FlowPresence,
     ) -> Claim {
         let mut claim = Claim { presence, ..Claim::default() };
+        // The connection was routed before a reload. A proxied one with its addresses would be newer.
+        if key.kind == LookupKind::Segment
+            && presence == FlowPresence::Absent
+            && self.sessions.has_routed_flow(now, headers)
+        {
+            claim.presence = FlowPresence::Closed;
+        }
         if key.kind == LookupKind::Handshake
             && self.ownership.as_ref().is_some_and(|it| it.lookups.is_syn_answered(key))
         {

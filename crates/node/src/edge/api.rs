@@ -10,8 +10,8 @@ use super::{EdgeState, HandoverError};
 #[cfg(doc)]
 use crate::Event;
 use crate::{
-    DatagramId, DatagramOutcome, FlowHandle, FlowRecord, FlowRequest, Gateway, Refusal,
-    ResourceBudget, StreamView,
+    DatagramId, DatagramOutcome, FlowHandle, FlowRecord, FlowRequest, Gateway, PacketHeaders,
+    Refusal, ResourceBudget, StreamView,
 };
 
 /// The application side of a shop or a connector.
@@ -148,6 +148,11 @@ pub trait Edge: Gateway {
     /// Whether a datagram that has no flow must go to [`send_ip_packet`](Self::send_ip_packet),
     /// because it is not real-time.
     fn is_routed(&mut self, _now: Timestamp, _request: FlowRequest) -> bool {
+        false
+    }
+
+    /// Whether a local application's packet with `headers` belongs to a flow that has been routed.
+    fn has_routed_flow(&self, _now: Timestamp, _headers: &PacketHeaders) -> bool {
         false
     }
 

@@ -278,6 +278,10 @@ impl<Role: EdgeRole> Edge for Role {
         self.resolve_packet(now, &request.into()).is_ok_and(|(_, it)| !it.is_realtime)
     }
 
+    fn has_routed_flow(&self, now: Timestamp, headers: &PacketHeaders) -> bool {
+        self.get_sessions().has_routed_flow(now, headers)
+    }
+
     fn set_batch_time(&mut self, batch_time: Duration) {
         self.get_sessions_mut().batch_time = batch_time;
     }

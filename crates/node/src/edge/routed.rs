@@ -119,6 +119,15 @@ impl<State> SessionTable<State> {
         self.find_tracked_flow(now, Some(shop), headers, false).is_some_and(|it| !it.is_proxied)
     }
 
+    /// See [`Edge::has_routed_flow`](crate::Edge::has_routed_flow).
+    pub(crate) fn has_routed_flow(&self, now: Timestamp, headers: &PacketHeaders) -> bool {
+        let Some(roster) = &self.roster else {
+            return self.find_tracked_flow(now, None, headers, true).is_some();
+        };
+        let shop = roster.find_by_address(headers.tuple.destination.ip());
+        shop.is_some_and(|shop| self.is_tracked(now, shop.key.derive_id(), headers))
+    }
+
     /// Decides whether a packet is the opener's or a reply; `None` if the policy denies its flow.
     /// A tracked flow never changes its opener. `shop` is `None` at a shop.
     pub(crate) fn resolve_packet(

@@ -11,6 +11,8 @@ use tracing::debug;
 
 use super::EdgeSockets;
 use super::raw::IcmpError;
+use super::syn::Answer;
+use super::tcp_packet::split_segment;
 use super::udp_packet::fragment_udp_packet;
 use crate::clock::get_time;
 use crate::intercept::TUN_MTU;
@@ -54,10 +56,27 @@ impl EdgeSockets {
         }
     }
 
+    /// Dispatches the resets that refuse another shop's SYN. Their way through the TUN device would
+    /// lead to the reverse-path filter.
+    pub(super) fn dispatch_transit_resets(&mut self, edge: &mut impl Edge) {
+        for answer in std::mem::take(&mut self.tcp.syns.answers) {
+            match answer {
+                Answer::Reset(reset) if self.is_for_shop(&reset) => {
+                    self.dispatch_packet(edge, &reset, get_time(), Origin::Routed);
+                }
+                answer => self.tcp.syns.answers.push(answer),
+            }
+        }
+    }
+
+    fn is_for_shop(&self, packet: &[u8]) -> bool {
+        let headers = self.roster.as_ref().and_then(|_| PacketHeaders::parse(packet));
+        headers.is_some_and(|headers| self.is_shop_address(headers.tuple.destination.ip()))
+    }
+
     /// Delivers a routed packet from the far gateway.
     pub(super) fn deliver_packet(&mut self, edge: &mut impl Edge, packet: &[u8], is_reply: bool) {
-        let headers = self.roster.as_ref().and_then(|_| PacketHeaders::parse(packet));
-        if headers.is_some_and(|headers| self.is_shop_address(headers.tuple.destination.ip())) {
+        if self.is_for_shop(packet) {
             self.dispatch_packet(edge, packet, get_time(), Origin::Routed);
         } else if is_reply && !self.options.preserves_source {
             // The kernel translates what comes from the TUN device, unless it knows the flow. It can
@@ -138,17 +157,23 @@ impl EdgeSockets {
                 result => return result,
             }
         }
-        let is_stream = self.tcp.is_proxied(headers);
-        if self.pass_to_pool(edge, headers, packet, received_at, hop) {
+        let is_stream = self.is_stream_packet(edge, headers);
+        if self.pass_to_pool(edge, headers, packet, received_at, hop, is_stream) {
             return Ok(());
         }
         if has_no_path {
             return Err(Refusal::NoPath);
         }
         if is_stream {
-            if !self.tcp.divert_packet(edge, &self.raw, packet) {
-                self.raw.inject_packet(packet);
+            if self.tcp.divert_packet(edge, &self.raw, packet) {
+                return Ok(());
             }
+            // A reload has removed the port of this connection from `routed_tcp_ports`.
+            if edge.has_routed_flow(now, headers) && !self.has_open_connection(tuple) {
+                let segments = split_segment(packet, TUN_MTU.into()).ok_or(Refusal::NoPath)?;
+                return segments.iter().try_for_each(|segment| edge.send_ip_packet(now, segment));
+            }
+            self.raw.inject_packet(packet);
             return Ok(());
         }
         let Some(payload) = payload else {
@@ -172,6 +197,16 @@ impl EdgeSockets {
         }
         let fragments = fragment_udp_packet(packet, TUN_MTU.into()).ok_or(Refusal::Denied)?;
         fragments.iter().try_for_each(|fragment| edge.send_ip_packet(now, fragment))
+    }
+
+    /// Whether a packet belongs to a proxied connection. One stays proxied when a reload adds its port
+    /// to `routed_tcp_ports`.
+    fn is_stream_packet(&mut self, edge: &impl Edge, headers: &PacketHeaders) -> bool {
+        self.tcp.is_proxied(headers)
+            || (headers.protocol == Protocol::TCP
+                && headers.kind != PacketKind::Opening
+                && !edge.has_routed_flow(get_time(), headers)
+                && self.has_open_connection(headers.tuple))
     }
 
     /// Carries a datagram of a real-time flow that the kernel has routed, because its rules do not

@@ -5,7 +5,7 @@ use nestgate_node::{
     Edge, FlowHandle, FlowPresence, LookupKey, LookupKind, LookupRequest, PacketHeaders, PoolHop,
     PoolPacket,
 };
-use nestgate_policy::Policy;
+use nestgate_policy::{Policy, Protocol};
 use nestgate_wire::{FlowTuple, Timestamp, Transport};
 
 use super::socket_lookup::ConnectionState;
@@ -21,9 +21,9 @@ impl EdgeSockets {
         bytes: &[u8],
         received_at: Timestamp,
         hop: PoolHop,
+        is_stream: bool,
     ) -> bool {
         let Some(sockets) = &mut self.socket_lookup else { return false };
-        let is_stream = self.tcp.is_proxied(headers);
         let key = LookupKey::from_packet(headers, is_stream);
         if key.kind == LookupKind::Segment && sockets.was_open(key.tuple) {
             return false;
@@ -108,7 +108,19 @@ impl EdgeSockets {
         self.socket_lookup.is_some() && !self.datagrams.neighbors.is_local(tuple.source.ip())
     }
 
-    fn find_presence(&mut self, LookupKey { kind, tuple, .. }: LookupKey) -> FlowPresence {
+    /// Whether this connector has an open connection that receives the packets with `tuple`.
+    pub(super) fn has_open_connection(&mut self, tuple: FlowTuple) -> bool {
+        self.socket_lookup.as_ref().is_some_and(|sockets| sockets.was_open(tuple))
+            || self.find_presence(LookupKey::for_stream(LookupKind::Segment, tuple))
+                == FlowPresence::Open
+    }
+
+    fn find_presence(&mut self, LookupKey { kind, tuple, protocol }: LookupKey) -> FlowPresence {
+        // The asking connector routes this port, which it may not have done when the connection began.
+        if kind == LookupKind::Datagram && Protocol(protocol) == Protocol::TCP {
+            let is_open = self.has_open_connection(tuple);
+            return if is_open { FlowPresence::Open } else { FlowPresence::Absent };
+        }
         let Some(sockets) = &mut self.socket_lookup else { return FlowPresence::Absent };
         if kind == LookupKind::Datagram {
             return self
