@@ -232,13 +232,12 @@ impl Connector {
         self.sessions.advance(now, lowest_priority, |shop, downlink, packet| {
             if let Some(leg) = downlink.leg.and_then(|leg| self.hubs.legs.get_mut(leg)) {
                 // Identifiers are uniform, so few of a leg's shops share a remainder.
-                leg.limiter.record_packet(
-                    shop.0 as usize % 4096,
-                    packet.class,
-                    packet.payload.len(),
-                );
-                self.worker_delay.record_bytes(packet.payload.len());
-                if let Err(cause) = leg.limiter.admit_packet(packet.class, packet.payload.len()) {
+                let (sender, length) = (shop.0 as usize % 4096, packet.payload.len());
+                leg.limiter.record_packet(sender, packet.class, length);
+                self.worker_delay.record_bytes(length);
+                let admission =
+                    leg.limiter.admit_packet(sender, packet.class, packet.realtime, length);
+                if let Err(cause) = admission {
                     return self.drops.record(cause);
                 }
             }

@@ -7,15 +7,17 @@
 
 mod onset_filter;
 mod queue_filter;
+mod sender_rates;
 
 use std::num::NonZero;
 use std::time::Duration;
 
 use nestgate_tunnel::{Path, SATURATION_NOTICE_INTERVAL};
-use nestgate_wire::{Class, DropCause, PathSignal, RateLimits, Timestamp};
+use nestgate_wire::{Class, DropCause, PacketCounts, PathSignal, RateLimits, Timestamp};
 
 use self::onset_filter::OnsetFilter;
 use self::queue_filter::QueueFilter;
+use self::sender_rates::SenderRates;
 use crate::ReceivedPacket;
 use crate::input_wait::{INTERVAL as UPDATE_INTERVAL, InputWait};
 use crate::message::{Bottleneck, Message};
@@ -36,6 +38,10 @@ const DRAIN_TIME: f64 = 0.05;
 /// Bulk, and video under a limit, are dropped while a leg's queue exceeds this. Limits need a round
 /// trip to the shops, in which a sudden overload would fill any buffer.
 const DROP_DELAY: f64 = MAX_TARGET_DELAY;
+/// A short buffer overflows before its queue reaches the target, so a leg's losses count like drops.
+/// They do so only beside a delay of this much above the jitter, and above this fraction of an interval.
+const MIN_OVERFLOW_DELAY: f64 = 0.00025;
+const MAX_RANDOM_LOSS: f64 = 0.01;
 /// The fraction of a worker's input wait that counts as delay. Voice does not wait there, so that
 /// queue may be twice as long, which keeps the worker busy while the limits swing.
 const WORKER_WEIGHT: f64 = 0.5;
@@ -46,6 +52,10 @@ const MAX_EXEMPT_LENGTH: usize = 640;
 /// The fraction of video's mean rate that is never dropped, likewise. A fixed number of bytes would
 /// exceed a slow leg.
 const EXEMPT_VIDEO_FRACTION: f64 = 0.5;
+/// Nor are the packets of a session below this fraction of a full share. Nobody repeats a real-time
+/// datagram, so those have the second fraction.
+const EXEMPT_SHARE_FRACTION: f64 = 0.25;
+const EXEMPT_REALTIME_SHARE_FRACTION: f64 = 0.8;
 /// Below this delay there is capacity to spare, and a worker does not report its own.
 const IDLE_DELAY: f64 = 0.002;
 /// A delay this far below the target also counts as idle, so that jitter does not hold a low limit.
@@ -179,6 +189,9 @@ pub(crate) struct LegLimiter {
     /// The least queue delay that a packet of this interval found on the leg.
     min_path_delay: Option<f64>,
     queue_filter: QueueFilter,
+    /// The packets in this interval's reports, and those of them that a full buffer has lost.
+    reported_count: u32,
+    overflow_count: u32,
     congested_count: u32,
     idle_count: u32,
     /// The moving averages of the own, the leg's and the far worker's delay.
@@ -191,6 +204,8 @@ struct ClassLimit {
     /// The bytes of this interval, and a bit for each of its senders.
     byte_count: usize,
     senders: Vec<u64>,
+    /// Measured only while the class can be dropped for longer than an onset.
+    sender_rates: SenderRates,
     /// The part of `byte_count` that was dropped.
     dropped_byte_count: usize,
     /// The moving averages of the whole rate and of the number of senders.
@@ -204,12 +219,16 @@ impl LegLimiter {
     /// Counts a packet of the session with the small index `sender`. Returns whether it is that
     /// session's first one of an elastic `class` in this interval.
     pub(crate) fn record_packet(&mut self, sender: usize, class: Class, length: usize) -> bool {
+        let is_shedding = self.bulk.limit.is_some() || self.video_recurrence_count > 0;
         let class = match class {
             Class::Payment | Class::Voice => return false,
             Class::Video => &mut self.video,
             Class::Bulk => &mut self.bulk,
         };
         class.byte_count += length;
+        if is_shedding {
+            class.sender_rates.record_packet(sender, length);
+        }
         if class.senders.len() <= sender / 64 {
             class.senders.resize(sender / 64 + 1, 0);
         }
@@ -220,11 +239,22 @@ impl LegLimiter {
     /// Takes a report on the leg.
     pub(crate) fn record_signal(&mut self, signal: &PathSignal) {
         self.queue_filter.record_signal(signal);
+        let PacketCounts { sent, lost } = signal.sample_packets;
+        self.reported_count += u32::from(sent);
+        if f64::from(signal.peak_queue_delay - signal.jitter) > MIN_OVERFLOW_DELAY {
+            self.overflow_count += u32::from(lost);
+        }
     }
 
     /// Refuses a packet of `length` bytes while the leg's queue would delay voice: bulk always, and
-    /// video if shedding bulk is not enough.
-    pub(crate) fn admit_packet(&mut self, class: Class, length: usize) -> Result<(), DropCause> {
+    /// video if shedding bulk is not enough. It follows [`record_packet`](Self::record_packet).
+    pub(crate) fn admit_packet(
+        &mut self,
+        sender: usize,
+        class: Class,
+        is_realtime: bool,
+        length: usize,
+    ) -> Result<(), DropCause> {
         let delay = self.queue_filter.get_queue_delay();
         self.min_path_delay =
             Some(self.min_path_delay.map_or(delay, |min_delay| min_delay.min(delay)));
@@ -239,7 +269,12 @@ impl LegLimiter {
             Class::Payment | Class::Voice | Class::Video => return Ok(()),
         };
         let is_exempt = class.byte_count <= exempt_byte_count || length <= MAX_EXEMPT_LENGTH;
-        if !is_exempt && delay > DROP_DELAY + self.baseline_delay {
+        let fraction =
+            if is_realtime { EXEMPT_REALTIME_SHARE_FRACTION } else { EXEMPT_SHARE_FRACTION };
+        if !is_exempt
+            && delay > DROP_DELAY + self.baseline_delay
+            && !class.sender_rates.is_below_share(sender, fraction, class.limit)
+        {
             class.dropped_byte_count += length;
             self.queue_filter.record_shedding();
             return Err(DropCause::QueueFull);
@@ -293,6 +328,7 @@ impl LegLimiter {
         // A video limit can itself keep the rate this low, while the leg's queue drains.
         if sample.rate < MIN_LEG_CAPACITY && self.video_recurrence_count == 0 {
             self.baseline_delay = leg_delay;
+            self.overflow_count = 0;
         }
         if self.bulk.is_binding() || self.video.is_binding() {
             self.queue_filter.record_shedding();
@@ -332,10 +368,20 @@ impl LegLimiter {
         self.congested_count = 0;
     }
 
+    /// Returns the fraction of this interval's reported packets that the leg's buffer lost.
+    fn take_overflow_fraction(&mut self) -> f64 {
+        let fraction = f64::from(std::mem::take(&mut self.overflow_count))
+            / f64::from(std::mem::take(&mut self.reported_count).max(1));
+        if fraction > MAX_RANDOM_LOSS { fraction.min(1.0) } else { 0.0 }
+    }
+
     fn update_limits(&mut self, interval: f64, delay: f64) {
         // Dropped bytes count like the queue that they would have built.
-        let dropped_time =
-            interval * (self.bulk.take_dropped_fraction() + self.video.take_dropped_fraction());
+        let overflow_fraction = self.take_overflow_fraction();
+        let dropped_time = interval
+            * (self.bulk.take_dropped_fraction()
+                + self.video.take_dropped_fraction()
+                + overflow_fraction);
         self.video.end_interval(interval);
         self.bulk.end_interval(interval);
         self.baseline_delay = self.baseline_delay.min(delay);
@@ -346,7 +392,8 @@ impl LegLimiter {
                 .clamp(MIN_TARGET_DELAY, MAX_TARGET_DELAY)
         });
         let idle_delay = (target - IDLE_MARGIN).max(IDLE_DELAY);
-        self.idle_count = if delay < idle_delay { self.idle_count.saturating_add(1) } else { 0 };
+        let is_idle = delay < idle_delay && overflow_fraction == 0.0;
+        self.idle_count = if is_idle { self.idle_count.saturating_add(1) } else { 0 };
 
         let total_rate = self.video.rate + self.bulk.rate;
         let is_video_limited = self.video.limit.is_some();
@@ -419,6 +466,7 @@ impl ClassLimit {
         let sender_count: u32 = self.senders.drain(..).map(u64::count_ones).sum();
         self.sender_count += (f64::from(sender_count) - self.sender_count) / 4.0;
         update_rate(&mut self.rate, &mut self.byte_count, interval);
+        self.sender_rates.end_interval(interval);
     }
 
     /// Starts at the mean sender's share of the capacity. A delay that rises by `slope` seconds per
@@ -512,11 +560,56 @@ mod tests {
             }
             let length = (CAPACITY * UPDATE_INTERVAL.as_secs_f64()) as usize;
             model.limiter.record_packet(0, Class::Video, length);
-            assert_eq!(model.limiter.admit_packet(Class::Video, length).is_err(), expected);
-            assert_eq!(model.limiter.admit_packet(Class::Voice, length), Ok(()));
-            assert_eq!(model.limiter.admit_packet(Class::Video, MAX_EXEMPT_LENGTH), Ok(()));
+            assert_eq!(
+                model.limiter.admit_packet(0, Class::Video, false, length).is_err(),
+                expected
+            );
+            assert_eq!(model.limiter.admit_packet(0, Class::Voice, false, length), Ok(()));
+            assert_eq!(
+                model.limiter.admit_packet(0, Class::Video, false, MAX_EXEMPT_LENGTH),
+                Ok(())
+            );
             model.run_intervals(5, [2.0, 0.0]);
             assert_eq!(model.limiter.video.limit.is_some(), expected);
+        }
+    }
+
+    #[test]
+    fn drops_spare_a_sender_below_its_share() {
+        const LIGHT_SENDER: usize = SENDER_COUNT;
+        for (share_fraction, expected) in
+            [(0.1, [true; 2]), (0.4, [false, true]), (1.5, [false; 2])]
+        {
+            let mut model = Model::default();
+            let byte_count = CAPACITY * UPDATE_INTERVAL.as_secs_f64();
+            for _ in 0..500 {
+                let length = share_fraction * byte_count / SENDER_COUNT as f64;
+                model.limiter.record_packet(LIGHT_SENDER, Class::Video, length as usize);
+                model.run_intervals(1, [2.0, 0.0]);
+            }
+            let (limiter, signal) = (&mut model.limiter, PathSignal::default());
+            (0..2).for_each(|_| limiter.record_signal(&PathSignal { queue_delay: 0.05, ..signal }));
+            limiter.record_packet(0, Class::Video, byte_count as usize);
+            let admissions = [false, true].map(|is_realtime| {
+                limiter.admit_packet(LIGHT_SENDER, Class::Video, is_realtime, 1200).is_ok()
+            });
+            assert_eq!(admissions, expected, "share_fraction {share_fraction}");
+        }
+    }
+
+    #[test]
+    fn loss_starts_a_limit_only_if_it_is_frequent_and_meets_a_queue() {
+        for (lost, peak_queue_delay, expected) in
+            [(100, 0.002, true), (5, 0.002, false), (100, 0.0, false)]
+        {
+            let mut model = Model::default();
+            let sample_packets = PacketCounts { sent: 1000, lost };
+            let signal = PathSignal { sample_packets, peak_queue_delay, ..PathSignal::default() };
+            for _ in 0..10 {
+                model.limiter.record_signal(&signal);
+                model.run_intervals(1, [0.0, 0.5]);
+            }
+            assert_eq!(model.limiter.get_limits().is_some(), expected, "{signal:?}");
         }
     }
 
@@ -550,7 +643,7 @@ mod tests {
                 .unwrap();
             limiter.record_signal(&PathSignal { queue_delay: leg_delay, ..PathSignal::default() });
             limiter.record_packet(0, Class::Bulk, length);
-            let is_dropped = limiter.admit_packet(Class::Bulk, length).is_err();
+            let is_dropped = limiter.admit_packet(0, Class::Bulk, false, length).is_err();
             limiter.end_interval(now, worker.poll_sample(now).unwrap());
             is_dropped || limiter.get_limits().is_some()
         })

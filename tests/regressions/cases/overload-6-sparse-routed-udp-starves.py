@@ -18,7 +18,7 @@ from harness.nodes import run_shell
 from harness.single_shop import SERVER_ADDRESS
 from harness.sockets import open_socket, open_stream, read_numbers, start_thread
 
-VIDEO_PORT, BULK_PORT, IP_RECVERR = 554, 9100, 11
+VIDEO_PORT, BULK_PORT, IP_RECVERR, SO_RCVBUFFORCE = 554, 9100, 11, 33
 LEG_MBIT, SHOP_COUNT, SETTLING_TIME_S, DURATION_S = 12, 3, 5, 10
 MIN_DELIVERED_FRACTION = 0.9
 
@@ -39,7 +39,10 @@ def start_flow(shop, port, length, count):
     address, delivered, refused = (SERVER_ADDRESS, port + shop), set(), set()
     sender = open_socket(f"lan-{shop}")
     sender.setsockopt(socket.IPPROTO_IP, IP_RECVERR, 1)
-    start_thread(read_numbers, open_socket("app", bind=address), 0, delivered)
+    receiver = open_socket("app", bind=address)
+    for end in sender, receiver:
+        end.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 8 << 20)
+    start_thread(read_numbers, receiver, 0, delivered)
     start_thread(read_numbers, sender, socket.MSG_ERRQUEUE, refused)
     return start_thread(send_datagrams, sender, address, length, count), count, delivered, refused
 

@@ -39,7 +39,7 @@ impl Hub {
                         Some((leg.tunnel.get_path_mut(0)?, &mut leg.state.limiter))
                     });
                     leg.ok_or(DropCause::NoRoute).and_then(|(leg, limiter)| {
-                        limiter.admit_packet(relay.class, payload.len())?;
+                        limiter.admit_packet(index, relay.class, relay.realtime, payload.len())?;
                         leg.send_relay(now, RelayHeader { peer: shop_id, ..relay }, payload)
                     })
                 }
