@@ -21,6 +21,7 @@ mod acknowledgements;
 mod backend;
 mod claim;
 mod client;
+mod copy_directory;
 mod directory;
 mod disk;
 mod enrolled_inventory;
@@ -59,6 +60,7 @@ pub use self::import::{ImportSummary, ShopImport};
 pub use self::inventory::{EnrollmentToken, Identity, Inventory, InventoryShop};
 pub use self::inventory_copy::load_stored_inventory;
 pub(crate) use self::inventory_follower::InventoryView;
+pub use self::inventory_merge::Assignments;
 use self::inventory_patch::InventoryCache;
 pub(crate) use self::member::find_gateway_credentials;
 pub use self::member::{
@@ -97,7 +99,7 @@ pub struct Store {
 impl Store {
     /// Reads the operator's credentials. It does not contact the store yet.
     pub fn open_as_operator(config: &OperatorConfig) -> anyhow::Result<Self> {
-        let copy_path = config.signing_key_file.with_file_name(INVENTORY_COPY_NAME);
+        let copy_path = copy_directory::select_copy_directory(config).join(INVENTORY_COPY_NAME);
         Ok(Self { is_operator: true, ..Self::open(&config.store, config.policy_key, copy_path)? })
     }
 

@@ -8,7 +8,7 @@ use nestgate_policy::{MAX_SHOPS, lowercase_name, normalize_name, parse_prefix, v
 use nestgate_wire::PublicKey;
 
 use super::inventory::GatewayConflict;
-use super::{Identity, Inventory, InventoryShop};
+use super::{Assignments, Identity, Inventory, InventoryShop};
 
 /// The group of a new shop from a file with no `group` column.
 const DEFAULT_GROUP: &str = "default";
@@ -130,6 +130,11 @@ impl ShopImport {
         })?;
         summary.new_groups = list_groups(inventory).difference(&old_groups).cloned().collect();
         Ok(summary)
+    }
+
+    /// The shops that the file lists.
+    pub fn list_assignments(&self) -> Assignments {
+        Assignments::for_listings(self.rows.iter().map(|row| &row.name))
     }
 
     /// Adds the line to an error about a shop that the file lists.

@@ -61,7 +61,7 @@ pub struct EnrollmentToken {
 #[error("shop {name:?} has the {attribute} of a hub or a connector")]
 pub(super) struct GatewayConflict {
     pub(super) name: String,
-    attribute: &'static str,
+    pub(super) attribute: &'static str,
 }
 
 impl Inventory {

@@ -7,9 +7,10 @@
 
 mod tokens;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use nestgate_policy::{Policy, Signature, SigningKey, VerifyingKey, normalize_name};
+use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -24,7 +25,7 @@ const LOG_LABEL: &[u8] = b"nestgate inventory changes v3";
 pub(super) const MIN_SEQUENCE_STEP: u64 = 2;
 /// The most runs of one part. Each takes about 10 bytes in every commit.
 const MAX_RUN_COUNT: usize = 1024;
-/// With more lost shops than this that conflict with others, none is recovered.
+/// With more conflicts than this, no listing is recovered; with twice as many, no change.
 const MAX_CONFLICT_COUNT: usize = 64;
 const CONFLICT_MESSAGE: &str = "a change that a rollback of the store has lost must be repeated";
 
@@ -79,6 +80,41 @@ impl Part {
     }
 }
 
+/// What a command sets, by normalized name. It overrides other branches even where this one has the
+/// same value already.
+#[derive(Default)]
+pub struct Assignments {
+    listed_names: HashSet<String>,
+    revoked_names: HashSet<String>,
+}
+
+impl Assignments {
+    /// The command revokes the shops with `names`.
+    pub fn for_revocations<'a>(names: impl IntoIterator<Item = &'a String>) -> Self {
+        Self { revoked_names: normalize_names(names), ..Self::default() }
+    }
+
+    pub(super) fn for_listings<'a>(names: impl IntoIterator<Item = &'a String>) -> Self {
+        Self { listed_names: normalize_names(names), ..Self::default() }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.listed_names.is_empty() && self.revoked_names.is_empty()
+    }
+
+    fn contains_part(&self, part: Part, shop: &InventoryShop) -> bool {
+        let names = match part {
+            Part::Listing => &self.listed_names,
+            Part::Identity | Part::Token => &self.revoked_names,
+        };
+        !names.is_empty() && names.contains(&normalize_name(&shop.name))
+    }
+}
+
+fn normalize_names<'a>(names: impl IntoIterator<Item = &'a String>) -> HashSet<String> {
+    names.into_iter().map(|name| normalize_name(name)).collect()
+}
+
 /// Adjacent shops whose part was last changed by the commit with `sequence`.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Run {
@@ -130,14 +166,16 @@ impl ChangeLog {
     pub(super) fn sign(
         key: &SigningKey,
         previous: &Predecessor<'_>,
-        next: &Inventory,
+        (next, assignments): (&Inventory, &Assignments),
         signature: &InventorySignature,
     ) -> anyhow::Result<Self> {
         let sequence = signature.get_sequence();
         // After a rotation, the numbers of the retired key can be above `sequence`.
         let parts = PARTS.map(|part| {
             let find_sequence = |(index, shop): (usize, &InventoryShop)| {
-                if part.is_overridden(previous.enrolled.shops.get(index), shop) {
+                if assignments.contains_part(part, shop)
+                    || part.is_overridden(previous.enrolled.shops.get(index), shop)
+                {
                     Some(sequence)
                 } else {
                     previous.find_enrolled_sequence(part, index).map(|it| it.min(sequence))
@@ -284,48 +322,72 @@ impl LostShops {
         }
     }
 
+    /// The keys of `changes` that a later identity replaces, in `current` or among these changes.
+    pub(super) fn list_replaced_keys<'a>(
+        &self,
+        current: Branch<'_>,
+        changes: impl Iterator<Item = Change<'a>>,
+    ) -> BTreeSet<PublicKey> {
+        let indexes = std::cell::LazyCell::new(|| index_names(current.inventory));
+        let find_replaced_key = |(shop, [_, sequence, _]): Change<'_>| {
+            let key = shop.get_key().filter(|_| sequence > 0)?;
+            let name = normalize_name(&shop.name);
+            let (later_shop, later_sequence) = match self.find_sequence(Part::Identity, &name) {
+                Some(later_sequence) => (&self.0[&name].0, later_sequence),
+                None => {
+                    let index = *indexes.get(&name)?;
+                    (&current.inventory.shops[index], current.find_sequence(Part::Identity, index)?)
+                }
+            };
+            (later_sequence > sequence && later_shop.get_key() != Some(key)).then_some(key)
+        };
+        changes.filter_map(find_replaced_key).collect()
+    }
+
     /// Gives up the changes with which `inventory` would be invalid, as with a prefix in two shops,
     /// or a shop with the name of a hub in `policy`.
     pub(super) fn remove_conflicts(&mut self, inventory: &Inventory, policy: Option<&Policy>) {
-        for _ in 0..=MAX_CONFLICT_COUNT {
+        for conflict_count in 0..=2 * MAX_CONFLICT_COUNT {
+            if conflict_count == MAX_CONFLICT_COUNT {
+                warn!("{CONFLICT_MESSAGE}: every import, as {MAX_CONFLICT_COUNT} have conflicts");
+                let indexes = index_names(inventory);
+                self.0.retain(|name, (_, [listing, others @ ..])| {
+                    *listing = 0;
+                    indexes.contains_key(name) && *others != [0; 2]
+                });
+            }
             if self.is_empty() {
                 return;
             }
             let mut merged = inventory.clone();
             self.apply_to(&mut merged);
-            let Err(error) = merged.build_roster() else {
-                let error = policy.and_then(|policy| merged.check_against_policy(policy).err());
-                match error.and_then(|error| error.downcast::<GatewayConflict>().ok()) {
-                    Some(conflict) if self.remove_change(inventory, &conflict.name) => {
-                        warn!("{CONFLICT_MESSAGE}: {conflict}");
-                        continue;
-                    }
-                    _ => return,
+            let Some(conflict) = find_conflict(&merged, policy) else { return };
+            // A withdrawal of a token goes last, so that another change's conflict does not undo it.
+            let parts = &PARTS[usize::from(conflict.is_about_key)..];
+            let mut candidates =
+                parts.iter().flat_map(|part| conflict.names.iter().map(move |name| (*part, name)));
+            if !candidates.any(|(part, name)| self.remove_change(inventory, part, name)) {
+                // `inventory` itself can conflict with the policy.
+                if merged.build_roster().is_ok() {
+                    return;
                 }
-            };
-            warn!("{CONFLICT_MESSAGE}: {error}");
-            let indexes = [error.index].into_iter().chain(error.other_index);
-            let mut shops = indexes.filter_map(|index| merged.shops.get(index));
-            if !shops.any(|shop| self.remove_change(inventory, &shop.name)) {
                 break;
             }
+            warn!("{CONFLICT_MESSAGE}: {}", conflict.message);
         }
         self.0.clear();
     }
 
-    /// Removes one change of the shop `name`, and returns whether it had any. The listing goes first,
-    /// so that a conflict of prefixes undoes no enrollment or revocation.
-    fn remove_change(&mut self, inventory: &Inventory, name: &str) -> bool {
+    /// Removes the change of `part` of the shop `name`, and returns whether there was one. A shop that
+    /// `inventory` lacks is removed as a whole.
+    fn remove_change(&mut self, inventory: &Inventory, part: Part, name: &str) -> bool {
         let key = normalize_name(name);
-        match self.0.get_mut(&key) {
-            Some((_, [listing, others @ ..]))
-                if *listing > 0 && *others != [0; 2] && inventory.find_index(name).is_ok() =>
-            {
-                *listing = 0;
-                true
-            }
-            _ => self.0.remove(&key).is_some(),
+        let Some((_, sequences)) = self.0.get_mut(&key) else { return false };
+        let has_change = std::mem::take(&mut sequences[part as usize]) > 0;
+        if *sequences == [0; PARTS.len()] || inventory.find_index(name).is_err() {
+            return self.0.remove(&key).is_some();
         }
+        has_change
     }
 
     /// Also revokes each shop whose key is in `inventory.revoked_keys`.
@@ -336,6 +398,9 @@ impl LostShops {
                 inventory.shops.push(shop.clone());
                 continue;
             };
+            if sequences[Part::Identity as usize] > 0 {
+                inventory.set_identity(index, shop.identity);
+            }
             let merged = &mut inventory.shops[index];
             for part in PARTS.into_iter().filter(|part| sequences[*part as usize] > 0) {
                 part.copy_fields(shop, merged);
@@ -351,6 +416,31 @@ impl LostShops {
             }
         }
     }
+}
+
+/// Why an inventory is invalid.
+struct Conflict {
+    /// One shop or two.
+    names: Vec<String>,
+    is_about_key: bool,
+    message: String,
+}
+
+fn find_conflict(inventory: &Inventory, policy: Option<&Policy>) -> Option<Conflict> {
+    let Err(error) = inventory.build_roster() else {
+        let error = inventory.check_against_policy(policy?).err()?;
+        let (message, conflict) = (error.to_string(), error.downcast::<GatewayConflict>().ok()?);
+        let is_about_key = conflict.attribute != "name";
+        return Some(Conflict { names: vec![conflict.name], is_about_key, message });
+    };
+    let indexes = [error.index].into_iter().chain(error.other_index);
+    let shops = Vec::from_iter(indexes.filter_map(|index| inventory.shops.get(index)));
+    let ids = Vec::from_iter(shops.iter().filter_map(|shop| Some(shop.get_key()?.derive_id())));
+    Some(Conflict {
+        names: shops.iter().map(|shop| shop.name.clone()).collect(),
+        is_about_key: matches!(ids[..], [first, second] if first == second),
+        message: error.to_string(),
+    })
 }
 
 fn index_names(inventory: &Inventory) -> HashMap<String, usize> {

@@ -184,8 +184,13 @@ impl Store {
         mut check: impl FnMut(&SignedPolicy) -> anyhow::Result<()>,
     ) -> anyhow::Result<PolicyVersion> {
         // Gateways require a signed inventory as soon as the policy has metadata.
-        let state =
-            self.commit_inventory(key, None, options.after_restore.is_some(), |_| Ok(()))?;
+        let state = self.commit_inventory(
+            key,
+            None,
+            options.after_restore.is_some(),
+            &Default::default(),
+            |_| Ok(()),
+        )?;
         let key_chain = state.get_key_chain();
         let sign_text = |version| options.sign_policy(key, &key_chain, version, text);
         let policy = sign_text(PolicyVersion(1)).verify(&key.derive_verifying_key())?;

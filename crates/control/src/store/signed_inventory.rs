@@ -16,7 +16,7 @@ use super::backend::Precondition;
 use super::claim::{Claim, Claims, merge_claims};
 use super::enrolled_inventory::EnrolledInventory;
 use super::inventory_merge::{
-    Branch, ChangeLog, DerivedChanges, LostShops, MIN_SEQUENCE_STEP, Predecessor,
+    Assignments, Branch, ChangeLog, DerivedChanges, LostShops, MIN_SEQUENCE_STEP, Predecessor,
 };
 use super::inventory_patch::{InventoryCache, StoredInventory};
 use super::{
@@ -150,8 +150,8 @@ impl VerifiedInventory {
         self.lost_shops = lost_shops;
     }
 
-    /// The enrollments of `other` that no commit has signed. If a retired key has signed `other`, they
-    /// are the tokens that it has withdrawn instead, which can admit no device.
+    /// The enrollments of `other` that no commit has signed, and its keys that a later change replaces.
+    /// If a retired key has signed `other`, only the tokens that it has withdrawn, which admit no device.
     fn derive_changes(&self, other: &Self) -> DerivedChanges {
         let (branch, other_branch) = (self.get_branch(), other.get_branch());
         if other.signature == self.signature {
@@ -159,7 +159,11 @@ impl VerifiedInventory {
         } else if other.count_rotations() < self.count_rotations() {
             branch.find_lost_withdrawals(other_branch, &self.claims)
         } else {
-            branch.find_lost_enrollments(&self.lost_shops, other_branch, &other.claims)
+            let mut derived =
+                branch.find_lost_enrollments(&self.lost_shops, other_branch, &other.claims);
+            let changes = other_branch.iter_changes().chain(other.lost_shops.iter_changes());
+            derived.revoked_keys.extend(self.lost_shops.list_replaced_keys(branch, changes));
+            derived
         }
     }
 
@@ -297,10 +301,21 @@ impl Store {
     pub fn update_inventory<T>(
         &self,
         key: &SigningKey,
+        modify: impl FnMut(&mut Inventory) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.assign_shops(key, &Assignments::default(), modify)
+    }
+
+    /// Like [`update_inventory`](Self::update_inventory), but `assignments` count as changes even if
+    /// `modify` changes nothing, as a rollback of the store may hide an earlier change of them.
+    pub fn assign_shops<T>(
+        &self,
+        key: &SigningKey,
+        assignments: &Assignments,
         mut modify: impl FnMut(&mut Inventory) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let mut output = None;
-        self.commit_inventory(key, None, false, |inventory| {
+        self.commit_inventory(key, None, !assignments.is_empty(), assignments, |inventory| {
             output = Some(modify(inventory)?);
             self.validate_inventory(inventory)
         })?;
@@ -314,7 +329,8 @@ impl Store {
 
     /// Retires `key`, and signs the inventory with `next_key`. A push with `next_key` must follow.
     pub fn rotate_key(&self, key: &SigningKey, next_key: &SigningKey) -> anyhow::Result<()> {
-        self.commit_inventory(key, Some(next_key), true, |_| Ok(())).map(drop)
+        self.commit_inventory(key, Some(next_key), true, &Assignments::default(), |_| Ok(()))
+            .map(drop)
     }
 
     /// Writes nothing if the store has the signed result already, unless `is_forced`.
@@ -323,6 +339,7 @@ impl Store {
         key: &SigningKey,
         next_key: Option<&SigningKey>,
         is_forced: bool,
+        assignments: &Assignments,
         mut modify: impl FnMut(&mut Inventory) -> anyhow::Result<()>,
     ) -> anyhow::Result<Arc<VerifiedInventory>> {
         self.backend.restrict_gateways()?;
@@ -370,7 +387,12 @@ impl Store {
                 is_restored: is_rejected || self.read_policy_state()?.check_integrity().is_err(),
                 is_key_retired: next_key.is_some(),
             };
-            let log = ChangeLog::sign(next_key.unwrap_or(key), &previous, &inventory, &signature)?;
+            let log = ChangeLog::sign(
+                next_key.unwrap_or(key),
+                &previous,
+                (&inventory, assignments),
+                &signature,
+            )?;
             let preconditions = self.read_claim_preconditions(&previous_inventory, &inventory)?;
             let Some(preconditions) = preconditions else { return Ok(None) };
             if !self.swap_inventory(&stored, &inventory, (&signature, &log), preconditions)? {

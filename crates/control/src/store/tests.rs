@@ -551,6 +551,46 @@ fn merge_adds_no_shop_with_the_name_of_a_hub() {
 }
 
 #[test]
+fn key_that_a_later_change_of_the_other_branch_replaces_is_revoked() {
+    for is_key_lost in [false, true] {
+        let directory = TempDir::new().unwrap();
+        let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+        apply_event(&first, ShopEvent::Import);
+        let roll_back = take_snapshot(&directory);
+        let identity = Identity::Enrolled(create_device_key(1));
+        change_inventory(&first, |inventory| inventory.set_identity(0, identity));
+        roll_back();
+        apply_event(&second, ShopEvent::Revoke);
+        if !is_key_lost {
+            // The branch with the key becomes the newer one.
+            first.backend.write(INVENTORY_KEY, b"damaged").unwrap();
+            apply_event(&first, ShopEvent::Commit);
+        }
+        let lost = if is_key_lost { &first } else { &second };
+        for client in [lost, &open_store(&directory, "new-hub")] {
+            let inventory = client.read_inventory().unwrap();
+            assert_eq!(inventory.shops[0].identity, Identity::Revoked);
+            assert!(inventory.revoked_keys.contains(&create_device_key(1)));
+        }
+    }
+}
+
+#[test]
+fn unchanged_import_overrides_an_earlier_lost_one() {
+    let directory = TempDir::new().unwrap();
+    let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+    apply_event(&first, ShopEvent::Import);
+    let roll_back = take_snapshot(&directory);
+    change_inventory(&first, |inventory| inventory.shops[0].group = "lost".to_owned());
+    roll_back();
+    std::thread::sleep(Duration::from_millis(5));
+    let import = ShopImport::parse("name,group,prefixes\nshop,default,10.1.0.0/24", &[]).unwrap();
+    let assignments = import.list_assignments();
+    second.assign_shops(&create_policy_key(), &assignments, |it| import.merge_into(it)).unwrap();
+    assert_eq!(first.read_inventory().unwrap().shops[0].group, "default");
+}
+
+#[test]
 fn conflict_of_prefixes_keeps_a_lost_enrollment() {
     let directory = TempDir::new().unwrap();
     let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use nestgate_control::store::{PushOptions, StaleVersion};
 use nestgate_node::{Fault, HealthLevel};
 use nestgate_policy::{CanarySet, SignedPolicy, Stage};
-use nestgate_wire::PolicyVersion;
+use nestgate_wire::{PathState, PolicyVersion, Role};
 
 use super::Operator;
 use super::acknowledgements::retry_read;
@@ -24,6 +24,8 @@ const REGRESSION_SAMPLE_COUNT: usize = 3;
 const MAX_NAMED_SHOPS: usize = 3;
 /// How long the promotion or the rollback waits for a store that is down.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(3600);
+/// How long a promotion waits for the connectors' acknowledgements while the store answers.
+const CONNECTOR_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("canaries").multiple(true))]
@@ -140,6 +142,13 @@ pub(super) fn stage_policy(
     };
     let reason = watch.wait_for_regression(&sampler, arguments.watch);
     let deadline = Instant::now() + DECISION_TIMEOUT;
+    let reason = match reason {
+        None => retry_read(
+            || Instant::now() >= deadline,
+            || wait_for_connectors(operator, &sampler, watch.version),
+        )?,
+        reason => reason,
+    };
     let mut last_message = String::new();
     loop {
         match apply_decision(operator, &staged, reason.as_deref()) {
@@ -152,6 +161,30 @@ pub(super) fn stage_policy(
             }
             result => return result.map(|()| ExitCode::from(u8::from(reason.is_some()))),
         }
+    }
+}
+
+/// Returns the reason for a rollback, if a connector that a hub reaches does not acknowledge `version`.
+/// It has applied the stable text to the canaries, so the watch has not tested the candidate.
+fn wait_for_connectors(
+    operator: &Operator,
+    sampler: &Sampler,
+    version: PolicyVersion,
+) -> anyhow::Result<Option<String>> {
+    let deadline = Instant::now() + CONNECTOR_TIMEOUT;
+    loop {
+        let acknowledgements = operator.store.read_acknowledgements(&sampler.fleet.roster)?;
+        let sample = sampler.take_sample();
+        let workers = sample.snapshots.iter().flat_map(|snapshot| &snapshot.workers);
+        let lagging = workers.flat_map(|worker| &worker.tunnels).find(|tunnel| {
+            tunnel.peer_role == Role::Connector
+                && tunnel.paths.iter().any(|path| path.state == PathState::Up)
+                && acknowledgements.get(&tunnel.peer).is_none_or(|it| *it < version)
+        });
+        if lagging.is_none() || Instant::now() >= deadline {
+            return Ok(lagging.map(|it| format!("{} has not acknowledged the version", it.peer)));
+        }
+        std::thread::sleep(SAMPLE_INTERVAL);
     }
 }
 
@@ -269,6 +302,11 @@ impl Watch<'_> {
     }
 
     fn evaluate_sample(&self, shops: &[ShopStatus<'_>], is_final: bool) -> Option<String> {
+        let canaries = shops.iter().filter(|shop| self.canary_names.contains(shop.name));
+        let describe_shop = |shop: &ShopStatus<'_>| {
+            Some(format!("{} ({})", shop.name, self.find_candidate_effect(shop)?))
+        };
+        let effects = Vec::from_iter(canaries.filter_map(describe_shop));
         let shops = shops.iter().filter(|shop| self.baseline.contains_key(shop.name));
         let (canaries, others): (Vec<_>, Vec<_>) =
             shops.partition(|shop| self.canary_names.contains(shop.name));
@@ -282,17 +320,34 @@ impl Watch<'_> {
             (canaries.len() * other_regressions.len()) as f64 / others.len().max(1) as f64;
         // An outage of the whole fleet is no regression, but it proves nothing either.
         let lacks_evidence = is_final && 2 * regressions.len() > canaries.len();
-        (lacks_evidence || is_significant(regressions.len(), expected_count)).then(|| {
-            let names = join_items(regressions.iter().take(MAX_NAMED_SHOPS), ", ");
-            format!("{} of {} shops got worse: {names}", regressions.len(), canaries.len())
+        let is_worse = lacks_evidence || is_significant(regressions.len(), expected_count);
+        let worse_shops = if is_worse { regressions } else { effects };
+        (!worse_shops.is_empty()).then(|| {
+            let names = join_items(worse_shops.iter().take(MAX_NAMED_SHOPS), ", ");
+            let count = canaries.len().max(worse_shops.len());
+            format!("{} of {count} shops got worse: {names}", worse_shops.len())
         })
+    }
+
+    /// A regression that only the candidate can cause, so that no fault of other shops excuses it.
+    fn find_candidate_effect(&self, shop: &ShopStatus<'_>) -> Option<String> {
+        let denying_version = shop.health?.report.as_ref().and_then(|it| it.denying_version);
+        let has_retained_uplinks = |shop: &ShopStatus<'_>| {
+            shop.health.is_some_and(|health| health.faults.contains(&Fault::UplinksRetained))
+        };
+        let before = self.baseline.get(shop.name).filter(|it| it.level.is_some());
+        if denying_version >= Some(self.version) && !self.allow_denials {
+            Some("the policy denies its traffic".to_owned())
+        } else {
+            let is_new = before.is_some_and(|before| !has_retained_uplinks(before));
+            (is_new && has_retained_uplinks(shop)).then(|| shop.describe_faults())
+        }
     }
 
     fn find_regression(&self, shop: &ShopStatus<'_>, is_final: bool) -> Option<String> {
         let before = &self.baseline[shop.name];
         // A shop whose hub did not answer before the push may have been offline all along.
         let Some(after) = shop.health else { return before.level.map(|_| shop.describe_faults()) };
-        let denying_version = after.report.as_ref().and_then(|report| report.denying_version);
         let old_faults = before.health.map_or(&[][..], |health| &health.faults);
         // These outlast their cause, which can be an earlier attempt with the same candidate.
         let is_failure = |fault: &Fault| matches!(fault, Fault::PaymentsFail | Fault::CallsFail);
@@ -303,11 +358,10 @@ impl Watch<'_> {
                 && after.faults.iter().any(is_failure))
         {
             Some(shop.describe_faults())
-        } else if denying_version >= Some(self.version) && !self.allow_denials {
-            Some("the policy denies its traffic".to_owned())
         } else {
-            (is_final && after.policy_version < Some(self.version))
-                .then(|| "has not acknowledged the version".to_owned())
+            let is_lagging = is_final && after.policy_version < Some(self.version);
+            self.find_candidate_effect(shop)
+                .or_else(|| is_lagging.then(|| "has not acknowledged the version".to_owned()))
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use nestgate_control::config::read_text_file;
 use nestgate_control::enrollment::issue_token;
-use nestgate_control::store::{Identity, ImportSummary, Inventory, ShopImport};
+use nestgate_control::store::{Assignments, Identity, ImportSummary, Inventory, ShopImport};
 use serde_json::json;
 
 use super::{Operator, OperatorArguments};
@@ -67,12 +67,17 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::List { json } => list_shops(&operator, json),
         Command::Revoke { names } => {
-            operator.store.update_inventory(&operator.read_signing_key()?, |inventory| {
-                for name in &names {
-                    inventory.revoke_shop(inventory.find_index(name)?);
-                }
-                Ok(())
-            })?;
+            let key = operator.read_signing_key()?;
+            operator.store.assign_shops(
+                &key,
+                &Assignments::for_revocations(&names),
+                |inventory| {
+                    for name in &names {
+                        inventory.revoke_shop(inventory.find_index(name)?);
+                    }
+                    Ok(())
+                },
+            )?;
             print_line(format_args!("revoked {}", names.join(", ")))
         }
         Command::Token { name, lifetime, .. } => issue_tokens(&operator, name.as_deref(), lifetime),
@@ -102,7 +107,7 @@ fn import_shops(
     let ImportSummary { added, updated, unchanged, revoked, new_groups } = if dry_run {
         merge_rows(&mut store.read_inventory()?)?
     } else {
-        store.update_inventory(&operator.read_signing_key()?, merge_rows)?
+        store.assign_shops(&operator.read_signing_key()?, &import.list_assignments(), merge_rows)?
     };
     if revoked > 0 {
         eprintln!("warning: listed shops that remain revoked: {revoked}");
