@@ -3,12 +3,20 @@
 #![expect(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use mimalloc::MiMalloc;
 
 static USES_SYSTEM: AtomicBool = AtomicBool::new(false);
+/// Counts the calls of [`request_thread_collections`].
+static REQUEST_COUNT: AtomicU32 = AtomicU32::new(0);
+
+thread_local! {
+    /// The value of [`REQUEST_COUNT`] at this thread's latest collection.
+    static COLLECTED_COUNT: Cell<u32> = const { Cell::new(0) };
+}
 
 /// The global allocator of a program that runs gateways.
 pub struct Allocator;
@@ -47,6 +55,21 @@ pub fn disable_automatic_purging() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, libc::c_long::MAX);
 }
 
+/// Makes each thread give up its empty pages at its next allocation. mimalloc keeps them per thread
+/// and size class, where no other thread can release them.
+pub(crate) fn request_thread_collections() {
+    REQUEST_COUNT.fetch_add(1, Ordering::Relaxed);
+}
+
+/// The collection is not forced, so it makes no system call.
+fn collect_if_requested() {
+    let count = REQUEST_COUNT.load(Ordering::Relaxed);
+    if COLLECTED_COUNT.get() != count {
+        COLLECTED_COUNT.set(count);
+        mimalloc::collect(false);
+    }
+}
+
 /// Returns the free pages of both allocators to the kernel.
 pub(crate) fn release_free_pages() {
     mimalloc::collect(true);
@@ -70,6 +93,7 @@ fn is_system_block(block: *mut u8) -> bool {
 unsafe impl GlobalAlloc for Allocator {
     #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        collect_if_requested();
         unsafe { if is_system_selected() { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
     }
 
@@ -104,5 +128,48 @@ unsafe impl GlobalAlloc for Allocator {
                 MiMalloc.realloc(block, layout, size)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    fn is_resident(address: usize) -> bool {
+        let (page, mut state) = (address - address % rustix::param::page_size(), 0u8);
+        // SAFETY: the kernel writes one byte for the one page.
+        unsafe { libc::mincore(page as *mut _, 1, &raw mut state) == 0 && state & 1 == 1 }
+    }
+
+    /// Runs `action` on a new thread, as the memory thread would.
+    fn run_on_other_thread(action: impl FnOnce() + Send) {
+        thread::scope(|scope| scope.spawn(action).join().unwrap());
+    }
+
+    #[test]
+    fn empty_pages_of_another_thread_return_to_the_kernel() {
+        disable_automatic_purging();
+        let layouts = (8..18).map(|shift| Layout::from_size_align(1 << shift, 8).unwrap());
+        // SAFETY: no size is 0, and each block is written within its size and freed once.
+        let blocks = Vec::from_iter(layouts.map(|layout| unsafe {
+            let block = Allocator.alloc(layout);
+            block.write_bytes(1, layout.size());
+            (block as usize, layout)
+        }));
+        run_on_other_thread(|| {
+            // SAFETY: as above.
+            blocks
+                .iter()
+                .for_each(|&(block, it)| unsafe { Allocator.dealloc(block as *mut _, it) });
+            request_thread_collections();
+        });
+        // SAFETY: as above.
+        unsafe { Allocator.dealloc(Allocator.alloc(Layout::new::<u8>()), Layout::new::<u8>()) };
+        run_on_other_thread(release_free_pages);
+        // The one byte, and the allocator's data of the new threads, may reuse pages.
+        let resident_count = blocks.iter().filter(|(block, _)| is_resident(*block)).count();
+        assert!(resident_count <= 2, "{resident_count} of {} blocks are resident", blocks.len());
     }
 }
