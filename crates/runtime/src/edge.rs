@@ -9,6 +9,7 @@ mod listener;
 mod liveness;
 mod neighbor;
 mod pool;
+mod port_shares;
 pub(crate) mod raw;
 mod socket_lookup;
 mod source_port;
@@ -19,7 +20,6 @@ mod tcp_packet;
 mod transit;
 mod tun;
 mod udp_packet;
-mod udp_ports;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -38,12 +38,12 @@ use self::datagram::{Datagrams, Delivery};
 use self::dispatch::Origin;
 use self::flow_log::FlowLog;
 use self::liveness::LivenessDialer;
+use self::port_shares::{PortShares, PortSpace};
 use self::raw::RawSockets;
 use self::socket_lookup::SocketLookup;
 use self::tcp::TcpProxy;
 use self::tun::TunDevice;
 use self::udp_packet::Reassembler;
-use self::udp_ports::UdpPorts;
 use crate::clock::{HostClockReader, get_time};
 use crate::config::{ForwardConfig, InterceptConfig};
 use crate::event_log::EventLog;
@@ -80,7 +80,7 @@ pub(crate) struct EdgeSockets {
     options: SocketOptions,
     tcp: TcpProxy,
     datagrams: Datagrams,
-    udp_ports: UdpPorts,
+    udp_ports: PortShares,
     raw: RawSockets,
     tun: Option<TunDevice>,
     packet_buffer: Vec<u8>,
@@ -125,7 +125,7 @@ impl EdgeSockets {
                 "[intercept] needs CAP_NET_ADMIN, CAP_NET_RAW and a loopback interface that is up",
             )?,
             datagrams: Datagrams::new(registry, options)?,
-            udp_ports: UdpPorts::new(),
+            udp_ports: PortShares::new(),
             tun: None,
             packet_buffer: Vec::new(),
             reassembler: Reassembler::new(),
@@ -229,7 +229,7 @@ impl EdgeSockets {
         tuple: FlowTuple,
     ) -> Result<(), ResetReason> {
         let needs_port = !self.options.is_source_preserved(tuple);
-        if needs_port && !self.udp_ports.has_headroom(edge, flow) {
+        if needs_port && !self.udp_ports.has_headroom(edge, flow, PortSpace::Udp) {
             return Err(ResetReason::LimitReached);
         }
         self.datagrams.connect(&self.registry, flow, tuple).map_err(|error| {
@@ -240,7 +240,7 @@ impl EdgeSockets {
             if is_limit { ResetReason::LimitReached } else { ResetReason::ConnectFailed }
         })?;
         if needs_port {
-            self.udp_ports.add_flow(edge, flow);
+            self.udp_ports.add_flow(edge, flow, PortSpace::Udp);
         }
         Ok(())
     }
@@ -395,7 +395,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         self.maintain_liveness(edge);
         self.report_source_ports(edge);
         self.datagrams.handle_tick();
-        self.udp_ports.release_spare_capacity();
+        self.udp_ports.remove_expired(get_time());
         self.socket_lookup.iter_mut().for_each(SocketLookup::clear_cache);
         if let Some(tun) = &mut self.tun {
             edge.record_routed_drops(tun.count_new_drops());

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::EdgeSockets;
 use super::datagram::DatagramFlowState;
+use super::port_shares::PortSpace;
 use super::stream::{ClosedTransit, StreamState, UrgentOffsets};
 use super::syn::SynTable;
 use crate::clock::get_time;
@@ -64,7 +65,7 @@ impl EdgeSockets {
         self.tcp.streams.urgent_offsets = state.urgent_offsets;
         self.tcp.streams.import_state(state.streams, &mut sockets)?;
         for flow in state.datagram_flows.iter().filter_map(DatagramFlowState::get_connected_flow) {
-            self.udp_ports.add_flow(edge, flow);
+            self.udp_ports.add_flow(edge, flow, PortSpace::Udp);
         }
         Ok(self.datagrams.import_state(&self.registry, state.datagram_flows, sockets)?)
     }

@@ -143,6 +143,8 @@ struct Stream {
     has_read_end: bool,
     has_read_fin: bool,
     has_written_end: bool,
+    /// Whether its FIN has left before the application's, so that it ends in `TIME_WAIT`.
+    has_closed_first: bool,
     /// Sequence numbers written and confirmed. As in TCP, the end of stream counts as one.
     written: u64,
     confirmed: u64,
@@ -211,6 +213,7 @@ impl Streams {
             has_read_end: false,
             has_read_fin: false,
             has_written_end: false,
+            has_closed_first: false,
             written: 0,
             confirmed: 0,
             read_length: 0,
@@ -283,6 +286,10 @@ impl Streams {
         if !is_waiting {
             self.schedule_stream(index);
         }
+    }
+
+    pub(super) fn has_closed_first(&self, flow: FlowHandle) -> bool {
+        self.indexes.get(&flow).is_some_and(|&index| self.streams[index].has_closed_first)
     }
 
     pub(super) fn get_local_port(&self, flow: FlowHandle) -> Option<u16> {

@@ -12,6 +12,7 @@ use socket2::{Socket, Type};
 use tracing::debug;
 
 use super::listener::Listeners;
+use super::port_shares::{PortShares, PortSpace};
 use super::raw::RawSockets;
 use super::source_port::{PortSelection, SourcePorts};
 use super::stream::{Streams, classify_connect_error, configure_stream_socket};
@@ -30,6 +31,8 @@ pub(super) struct TcpProxy {
     pub(super) streams: Streams,
     pub(super) syns: SynTable,
     pub(super) source_ports: SourcePorts,
+    /// Counts the connections from an address of this host.
+    host_ports: PortShares,
     /// The flows that wait for a lookup of their source port, by the tuple of the replies. Each is
     /// an admitted flow, and a lookup ends within seconds.
     pending: HashMap<FlowTuple, PendingConnection>,
@@ -59,6 +62,7 @@ impl TcpProxy {
             streams: Streams::new(registry.try_clone()?),
             syns: SynTable::default(),
             source_ports: SourcePorts::new(routed_ports.clone()),
+            host_ports: PortShares::new(),
             pending: HashMap::new(),
             options,
             routed_ports,
@@ -206,6 +210,11 @@ impl TcpProxy {
             };
             self.source_ports.connect_from_device(tuple, is_unique, create_stream_socket)
         } else {
+            let space = PortSpace::Tcp { server: tuple.destination };
+            if !self.host_ports.has_headroom(edge, flow, space) {
+                return edge.reset_flow(get_time(), flow, ResetReason::LimitReached);
+            }
+            self.host_ports.add_flow(edge, flow, space);
             let socket =
                 self.source_ports.connect_from_host(tuple.destination, create_stream_socket);
             socket.map(PortSelection::Connecting)
@@ -236,6 +245,11 @@ impl TcpProxy {
         flow: FlowHandle,
         end: Option<FlowEnd>,
     ) {
+        if end == Some(FlowEnd::Finished) && self.streams.has_closed_first(flow) {
+            self.host_ports.remove_flow_later(get_time(), flow);
+        } else {
+            self.host_ports.remove_flow(flow);
+        }
         self.streams.close(flow, end);
         if let Some(FlowEnd::Reset(reason)) = end {
             self.syns.handle_reset(edge, flow, reason);
@@ -251,6 +265,7 @@ impl TcpProxy {
     pub(super) fn handle_tick(&mut self, edge: &mut impl Edge) {
         self.syns.remove_expired(edge);
         self.streams.resume_keepalives(edge);
+        self.host_ports.remove_expired(get_time());
         self.streams.transits.remove_expired(get_time());
         self.resume_openings(edge);
     }

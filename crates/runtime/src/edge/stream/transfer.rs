@@ -109,6 +109,7 @@ impl Stream {
         if remaining == 0 && is_finished {
             self.socket.shutdown(Shutdown::Write)?;
             self.has_written_end = true;
+            self.has_closed_first = !self.is_input_closed;
             self.add_written(1);
         }
         Ok(false)
