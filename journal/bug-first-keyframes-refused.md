@@ -22,7 +22,17 @@ that rate; `Startup` ends with that queue. A session that sends a call therefore
 end of its first keyframes: before any feedback, no rate both delivers them and is safe for the call. So does a keyframe
 that needs more than 100 kB per RTT.
 
+## Beside a call (open)
+
+In `keyframes-1`, 37, 83 and 100 of each keyframe's 100 datagrams arrive. At an RTT of 20 ms all do.
+
+The higher rate was tried beside a call, by starting the call 5 ms after the keyframe, behind a token bucket of 3 Mbit/s and
+32 kB. The call lost 5 and 6 datagrams in two runs, and others took up to 98 ms. With the old start it lost none, and took at most 7 ms.
+
+Waiting for the first report does not help. The keyframe must leave within 93 ms, and a report takes 40 to 65 ms. It covers
+only bytes that the bucket has passed at full speed, so it is the same as that of a fast link.
+
 ## Tests
 
-The case, and `first_keyframe_is_delivered_unless_a_call_needs_the_path`. The differential test no longer sends 5 MB first,
+`datagrams-12`, and `first_keyframe_is_delivered_unless_a_call_needs_the_path`. The differential test no longer sends 5 MB first,
 and no longer repeats a sequence with missing datagrams.

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use ipnet::IpNet;
 use nestgate_policy::{Policy, Roster, SignedPolicy};
-pub use nestgate_proxy::{DEFAULT_MEMORY_LIMIT, ResourceBudget, Resources};
+pub use nestgate_proxy::{
+    BURST_SOCKET_BUFFER, DEFAULT_MEMORY_LIMIT, INITIAL_SOCKET_BUFFER, ResourceBudget, Resources,
+};
 use nestgate_tunnel::Batch;
 pub use nestgate_tunnel::{Arrival, PathAddress, PathTransport};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, GatewayId, PolicyVersion, Timestamp, Transport};

@@ -3,8 +3,8 @@
 Trigger: the connector has `memory_limit_mb = 32`. Each of 14 shops has 32 idle connections to a
 server. All hubs are cut off, and the server writes to every connection.
 Expected: the connector's flows hold at most 32 MB, and none is reset.
-Failure: they hold more, or some are reset. Each socket has already offered a window of
-64 KiB, which TCP cannot retract.
+Failure: they hold more, or some are reset. Each socket has offered a window that was not
+counted, and that TCP cannot retract.
 CONTROL=1 has 2 connections per shop.
 """
 

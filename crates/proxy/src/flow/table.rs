@@ -7,8 +7,10 @@ mod datagram;
 mod deferral;
 mod handover;
 mod isolation;
+mod peer_windows;
 mod reopening;
 mod round_robin;
+mod scarcity;
 mod shedding;
 mod stalled_writers;
 #[cfg(test)]
@@ -29,6 +31,7 @@ use self::reopening::Reopening;
 use self::round_robin::schedule_flow;
 use self::shedding::Shedding;
 use self::window::Window;
+pub use self::window::{BURST_SOCKET_BUFFER, INITIAL_SOCKET_BUFFER};
 use crate::datagram::DatagramReceiver;
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
@@ -100,6 +103,8 @@ pub struct FlowTable {
     deferred: DeferredMessages,
     /// Whether the session has no path, or its peer has stopped answering.
     pub(crate) is_peer_unreachable: bool,
+    /// Until then the session counts as being in an outage, and loses no flows for memory.
+    outage_until: Timestamp,
     next_local_id: u64,
     highest_remote_id: u64,
     /// The flows with unsent bytes, per class, in round-robin order.
@@ -115,9 +120,11 @@ pub struct FlowTable {
     /// The flows with deliveries that the peer has not been told, and their bytes.
     unannounced: Vec<FlowId>,
     pub(crate) unannounced_bytes: u64,
-    /// The bytes in all send and receive buffers: now, and at the last measurement of usage.
+    /// The bytes in all send and receive buffers: now, at the last measurement of usage, and the
+    /// most since then.
     buffered_bytes: usize,
     measured_bytes: usize,
+    peak_bytes: usize,
     /// The part of `reservation` that queued datagrams and routed packets hold.
     queued_packet_bytes: usize,
     reservation: Reservation,
@@ -138,6 +145,7 @@ impl FlowTable {
             control: Stream::default(),
             deferred: DeferredMessages::default(),
             is_peer_unreachable: false,
+            outage_until: Timestamp::ZERO,
             next_local_id: if side == Side::Shop { 2 } else { 1 },
             highest_remote_id: 0,
             schedules: Default::default(),
@@ -150,6 +158,7 @@ impl FlowTable {
             unannounced_bytes: 0,
             buffered_bytes: 0,
             measured_bytes: 0,
+            peak_bytes: 0,
             queued_packet_bytes: 0,
             reservation: Reservation::default(),
             owners: BTreeMap::new(),
@@ -195,12 +204,13 @@ impl FlowTable {
     /// Accepts a flow after [`SessionEvent::Opened`]. After an error, the caller resets it.
     pub fn accept_flow(&mut self, id: FlowId, profile: FlowProfile) -> Result<(), Limit> {
         self.set_profile(id, profile);
-        let Some(owner) = self.flows.get(&id).map(|flow| flow.get_owner()) else { return Ok(()) };
-        let window_limit = self.admit_flow(owner)?;
+        let Some(flow) = self.flows.get(&id) else { return Ok(()) };
+        let window_limit = self.admit_flow(flow.get_owner(), flow.get_idle_memory())?;
         if let Some(flow) = self.flows.get_mut(&id) {
             flow.is_admitted = true;
             flow.window.limit = window_limit;
         }
+        self.select_first_socket_buffer(id);
         self.apply_window(self.advanced_at, id);
         self.counters[profile.class as usize].flows_opened += 1;
         Ok(())
@@ -263,14 +273,15 @@ impl FlowTable {
         if !self.coalescer.defer_write(id, flow, data.len()) {
             schedule_flow(&mut self.schedules, id, flow);
         }
+        self.expect_burst(id, data.len());
         self.add_buffered_bytes(data.len());
     }
 
-    /// Makes the next byte urgent. The stream has no write capacity until the peer knows that.
+    /// Makes the next byte urgent. The stream sends no further bytes until the peer knows that.
     pub fn mark_urgent(&mut self, id: FlowId) {
         let id = self.release_opening(id);
         if let Some(flow) = self.flows.get_mut(&id) {
-            flow.window.is_held = true;
+            flow.window.add_urgent_mark();
             // The marks are not kept.
             flow.reopening = Reopening::Impossible;
             let offset = flow.stream.send.get_end();
@@ -302,7 +313,7 @@ impl FlowTable {
 
     /// Records that the application's host has `offset` bytes, and the end of stream if `finished`.
     pub fn confirm_delivery(&mut self, id: FlowId, offset: u64, finished: bool) {
-        let Some(Flow { stream, profile, peer_abort, .. }) =
+        let Some(Flow { stream, profile, peer_abort, window, .. }) =
             self.flows.get_mut(&id).map(Box::as_mut)
         else {
             return;
@@ -315,6 +326,10 @@ impl FlowTable {
             if stream.delivered == stream.announced {
                 self.unannounced.push(id);
             }
+            window.record_peer_delivery(
+                self.advanced_at,
+                (offset - stream.delivered.offset) as usize,
+            );
             self.unannounced_bytes += offset - stream.delivered.offset;
             self.counters[profile.class as usize].stream_bytes_delivered +=
                 offset - stream.delivered.offset;
@@ -443,7 +458,7 @@ impl FlowTable {
             self.deferred.remove_opening(id, &opening);
         }
         if flow.is_admitted {
-            self.release_flow(flow.get_owner());
+            self.release_flow(flow.get_owner(), flow.get_idle_memory());
         }
         // Only a datagram flow can be finished by one end alone.
         let is_truncated =

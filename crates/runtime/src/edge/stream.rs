@@ -488,6 +488,7 @@ impl Stream {
         self.recent_length =
             self.recent_length * (-pause.div_duration_f32(RATE_AVERAGE_TIME)).exp() + length as f32;
         let is_slow = self.recent_length < MAX_SLOW_RATE * RATE_AVERAGE_TIME.as_secs_f32();
+        let may_wait = may_wait && !self.receive_buffer.is_window_limited(length);
         if may_wait && is_slow && !self.is_readable && length >= MIN_SLOW_READ {
             let factor = if self.class == Some(Class::Bulk) { 2 } else { 1 };
             self.next_read_at = now + factor * SLOW_READ_INTERVAL;

@@ -102,7 +102,7 @@ impl FlowTable {
             }
             ControlMessage::UrgentReceived(id) => {
                 if let Some(flow) = self.flows.get_mut(&id) {
-                    flow.window.is_held = false;
+                    flow.window.confirm_urgent_mark();
                     self.wake_writer(now, id);
                 }
             }

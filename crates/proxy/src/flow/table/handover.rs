@@ -17,6 +17,9 @@ pub(crate) struct FlowTableState {
     next_local_id: u64,
     highest_remote_id: u64,
     flows: Vec<FlowState>,
+    /// Whether a flow without a `window` has the socket buffer of a new stream. Earlier releases give it more.
+    #[serde(default)]
+    has_small_sockets: bool,
 }
 
 /// Default values are omitted, because traffic pauses while thousands of these are encoded.
@@ -59,6 +62,7 @@ impl FlowTable {
             next_local_id: self.next_local_id,
             highest_remote_id: self.highest_remote_id,
             flows: flows.collect(),
+            has_small_sockets: true,
         }
     }
 
@@ -68,6 +72,8 @@ impl FlowTable {
         self.next_local_id = state.next_local_id;
         self.highest_remote_id = state.highest_remote_id;
         self.advanced_at = now;
+        let initial_window =
+            if state.has_small_sockets { Window::default() } else { Window::with_burst_buffer() };
         for state in state.flows {
             let mut flow = Flow::new(now);
             flow.opening = state.opening;
@@ -80,7 +86,7 @@ impl FlowTable {
             flow.is_aborted = state.is_aborted;
             flow.peer_abort = state.peer_abort;
             flow.stream = state.stream.into();
-            flow.window = state.window.unwrap_or_default();
+            flow.window = state.window.unwrap_or_else(|| initial_window.clone());
             flow.datagrams.next_sequence = state.next_datagram_sequence;
             self.buffered_bytes += flow.stream.send.get_length() + flow.stream.get_held_length();
             if flow.stream.delivered != flow.stream.announced {

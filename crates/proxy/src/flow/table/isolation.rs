@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use nestgate_wire::{Class, ResetReason, Timestamp};
 
-use super::window::MIN_WINDOW;
+use super::peer_windows::count_needed_halvings;
+use super::window::{MIN_SOCKET_BUFFER, MIN_WINDOW};
 use super::{Flow, FlowTable, MAX_FLOWS};
 use crate::flow::budget::{Limit, Reservation, ResourceBudget, Resources, get_class_limit};
 use crate::flow::stream::FLOW_WINDOW;
@@ -29,9 +30,10 @@ const LIMIT_REPEAT_INTERVAL: Duration = Duration::from_secs(2);
 const LIMIT_LIFETIME: Duration = Duration::from_secs(10);
 /// A shop prefers another connector for this long after a refusal.
 const REFUSAL_HOLD_TIME: Duration = Duration::from_secs(5);
-/// Only a session with more than this part of the memory limit loses flows. An outage, in which
-/// hundreds of shops each hold a little, then resets nothing.
+/// Only a session with more than this part of the memory limit loses flows.
 const EVICTION_DIVISOR: usize = 8;
+/// A session loses none for this long after an outage, in which it sends its backlog.
+const RECOVERY_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct OwnerState {
@@ -59,8 +61,14 @@ impl Flow {
         }
     }
 
+    /// The bytes that it holds from its admission. A stream's sender can fill its socket at any time.
+    pub(super) fn get_idle_memory(&self) -> usize {
+        FLOW_OVERHEAD + if self.is_datagram_flow() { 0 } else { MIN_SOCKET_BUFFER }
+    }
+
     fn get_memory(&self) -> usize {
-        FLOW_OVERHEAD + self.stream.get_memory() + self.window.get_socket_memory()
+        let socket_memory = self.window.get_socket_memory() - MIN_SOCKET_BUFFER;
+        self.get_idle_memory() + self.stream.get_memory() + socket_memory
     }
 }
 
@@ -89,18 +97,23 @@ impl FlowTable {
         compute_headroom(&self.reservation, self.side, class, usage).memory > 0
     }
 
-    /// Counts a new flow of `owner` if it has headroom, and returns the flow's window limit.
-    pub(super) fn admit_flow(&mut self, owner: Owner) -> Result<usize, Limit> {
+    /// Counts a new flow of `owner` with `memory` bytes if it has headroom, and returns the flow's
+    /// window limit.
+    pub(super) fn admit_flow(&mut self, owner: Owner, memory: usize) -> Result<usize, Limit> {
         let usage = self.owners.get(&owner).map(|state| state.usage).unwrap_or_default();
         match compute_headroom(&self.reservation, self.side, owner.class, usage) {
             Resources { flow_count: 0, .. } => return Err(Limit::Flows),
             Resources { memory: 0, .. } => return Err(Limit::Memory),
+            _ if owner.class >= Class::Video && self.is_memory_committed(owner.class) => {
+                return Err(Limit::Memory);
+            }
             _ => {}
         }
         let mut session_usage = self.reservation.get_usage();
         let state = self.owners.entry(owner).or_default();
         for usage in [&mut session_usage, &mut state.usage] {
             usage.flow_count += 1;
+            usage.memory += memory;
         }
         self.reservation.set_usage(session_usage);
         Ok(state.get_window_limit())
@@ -128,12 +141,13 @@ impl FlowTable {
         true
     }
 
-    /// Reverses [`admit_flow`](Self::admit_flow). The next measurement releases the memory.
-    pub(super) fn release_flow(&mut self, owner: Owner) {
+    /// Reverses [`admit_flow`](Self::admit_flow). The next measurement releases the flow's buffers.
+    pub(super) fn release_flow(&mut self, owner: Owner, memory: usize) {
         let mut session_usage = self.reservation.get_usage();
         let owner_usage = self.owners.get_mut(&owner).map(|state| &mut state.usage);
         for usage in owner_usage.into_iter().chain([&mut session_usage]) {
             usage.flow_count = usage.flow_count.saturating_sub(1);
+            usage.memory = usage.memory.saturating_sub(memory);
         }
         self.reservation.set_usage(session_usage);
     }
@@ -148,6 +162,10 @@ impl FlowTable {
     /// Counts `length` new bytes in the buffers.
     pub(super) fn add_buffered_bytes(&mut self, length: usize) {
         self.buffered_bytes += length;
+        if self.buffered_bytes > self.peak_bytes {
+            self.reservation.add_expected_memory(self.buffered_bytes - self.peak_bytes);
+            self.peak_bytes = self.buffered_bytes;
+        }
         if self.buffered_bytes > self.measured_bytes + MEASUREMENT_STEP {
             self.enforce_limits(self.advanced_at);
         }
@@ -155,10 +173,14 @@ impl FlowTable {
 
     /// Measures every owner's usage, and sets the window limits of its flows.
     pub(super) fn enforce_limits(&mut self, now: Timestamp) {
-        self.measure_usage();
-        if self.evict_flows() {
-            self.measure_usage();
+        if self.is_peer_unreachable && self.buffered_bytes > 0 {
+            self.outage_until = now + RECOVERY_TIME;
         }
+        self.measure_usage(now);
+        if self.evict_flows() {
+            self.measure_usage(now);
+        }
+        let peer_windows = self.predict_peer_windows(now);
         let mut messages = Vec::new();
         // Repetitions would pile up during an outage.
         let can_repeat = self.control.send.get_unsent_length() == 0;
@@ -166,7 +188,12 @@ impl FlowTable {
             let limit = get_class_limit(self.reservation.budget.get_limit().memory, owner.class);
             let headroom = compute_headroom(&self.reservation, self.side, owner.class, state.usage);
             let doublings = 2.0 * WINDOW_HALVINGS as f64 * headroom.memory as f64 / limit as f64;
-            let halvings = WINDOW_HALVINGS.saturating_sub(doublings as usize) as u8;
+            let mut halvings = WINDOW_HALVINGS.saturating_sub(doublings as usize) as u8;
+            if let Some(windows) = peer_windows.get(&owner) {
+                // Its share is half of this sum. Several receiving owners each get less.
+                let memory = (headroom.memory + 2 * state.usage.memory) / (peer_windows.len() + 1);
+                halvings = halvings.max(count_needed_halvings(windows, memory));
+            }
             let is_repetition_due =
                 halvings > 0 && can_repeat && now - state.announced_at >= LIMIT_REPEAT_INTERVAL;
             if std::mem::replace(&mut state.halvings, halvings) != halvings || is_repetition_due {
@@ -178,12 +205,9 @@ impl FlowTable {
             }
         }
         messages.into_iter().for_each(|message| self.send_control(message));
-        // In an outage all sockets can fill, whose windows TCP cannot retract. The process yields to them.
-        let is_memory_short = self.is_peer_unreachable && !self.is_projection_within(4);
-        let max_limit = if is_memory_short { MIN_WINDOW } else { FLOW_WINDOW };
         let mut changed = Vec::new();
         for (&id, flow) in self.flows.iter_mut().filter(|(_, flow)| !flow.is_datagram_flow()) {
-            let limit = self.owners[&flow.get_owner()].get_window_limit().min(max_limit);
+            let limit = self.owners[&flow.get_owner()].get_window_limit();
             if std::mem::replace(&mut flow.window.limit, limit) != limit {
                 changed.push(id);
             }
@@ -191,20 +215,8 @@ impl FlowTable {
         changed.into_iter().for_each(|id| self.apply_window(now, id));
     }
 
-    /// Whether the present outages leave the gateway within `quarter_count` quarters of its memory limit.
-    pub(super) fn is_projection_within(&self, quarter_count: usize) -> bool {
-        let limit = self.reservation.budget.get_limit().memory;
-        self.reservation.get_projected_memory() <= limit / 4 * quarter_count
-    }
-
-    fn measure_usage(&mut self) {
-        let streams = self.flows.values().filter(|flow| !flow.is_datagram_flow());
-        let expected = streams.map(|it| it.window.get_expected_memory(it.stream.send.get_length()));
-        self.reservation.set_expected_memory(if self.is_peer_unreachable {
-            expected.sum()
-        } else {
-            0
-        });
+    fn measure_usage(&mut self, now: Timestamp) {
+        let (mut expected_memory, mut window_memory) = (0, 0);
         let mut session_usage = Resources { flow_count: 0, memory: self.queued_packet_bytes };
         self.owners.values_mut().for_each(|state| state.usage = Resources::default());
         for flow in self.flows.values() {
@@ -214,7 +226,15 @@ impl FlowTable {
                 usage.flow_count += usize::from(flow.is_admitted);
                 usage.memory += memory;
             }
+            if !flow.is_datagram_flow() {
+                expected_memory += flow.window.get_uncounted_socket_memory();
+                window_memory += MIN_WINDOW.saturating_sub(flow.stream.send.get_length());
+            }
         }
+        self.reservation.set_expected_memory(expected_memory);
+        self.reservation.set_window_memory(window_memory);
+        let is_in_outage = now < self.outage_until;
+        self.reservation.set_outage_memory(if is_in_outage { session_usage.memory } else { 0 });
         self.owners.retain(|_, state| state.usage.memory > 0);
         self.reservation.set_usage(session_usage);
         let limit = self.reservation.budget.get_limit().memory;
@@ -222,9 +242,9 @@ impl FlowTable {
         let elastic = self.owners.iter().filter(|(owner, _)| owner.class >= Class::Video);
         self.reservation.set_elastic_memory(elastic.map(|(_, state)| state.usage.memory).sum());
         let largest_memory = self.owners.values().map(|state| state.usage.memory).max();
-        let is_evictable = session_usage.memory > limit / EVICTION_DIVISOR;
+        let is_evictable = session_usage.memory > limit / EVICTION_DIVISOR && !is_in_outage;
         self.reservation.set_evictable_memory(largest_memory.filter(|_| is_evictable));
-        self.measured_bytes = self.buffered_bytes;
+        (self.measured_bytes, self.peak_bytes) = (self.buffered_bytes, self.buffered_bytes);
     }
 
     /// The part of `session_memory` that exceeds the shares of [`compute_headroom`]. Flows that are idle
@@ -242,8 +262,7 @@ impl FlowTable {
     /// Resets the largest flows of the largest owner while the gateway is above its memory limit.
     /// Returns whether it reset any. If another session has that owner, its next measurement does so.
     fn evict_flows(&mut self) -> bool {
-        let limit = self.reservation.budget.get_limit().memory;
-        let mut excess = self.reservation.budget.get_usage().memory.saturating_sub(limit);
+        let mut excess = self.reservation.get_memory_over_limit();
         if excess == 0 || !self.reservation.has_largest_owner() {
             return false;
         }

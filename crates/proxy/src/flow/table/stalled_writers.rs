@@ -9,6 +9,7 @@ use std::time::Duration;
 use nestgate_wire::Timestamp;
 
 use super::FlowTable;
+use super::scarcity::Scarcity;
 use crate::event::SessionEvent;
 use crate::flow::stream::FLOW_WINDOW;
 
@@ -33,16 +34,19 @@ const STALL_SCHEDULE: Schedule =
 impl FlowTable {
     /// Gives write credit to each stream that has been blocked for long enough.
     pub(super) fn grant_write_credits(&mut self, now: Timestamp) {
-        let schedules = [OUTAGE_SCHEDULE, STALL_SCHEDULE];
-        let uses_outage_schedule = self.is_peer_unreachable && self.is_projection_within(2);
-        let schedules = &schedules[usize::from(!uses_outage_schedule)..];
         let due_flows = self.flows.iter().filter_map(|(&id, flow)| {
             let blocked_time = now - flow.window.get_block_start()?;
+            let schedules: &[_] = match self.get_scarcity(flow) {
+                Scarcity::Ample if self.is_peer_unreachable => &[OUTAGE_SCHEDULE, STALL_SCHEDULE],
+                Scarcity::Ample | Scarcity::Short => &[STALL_SCHEDULE],
+                Scarcity::Exhausted => &[],
+            };
             let length = flow.stream.send.get_length() + flow.window.get_credit_step();
             let is_due = |it: &&Schedule| blocked_time >= it.interval && length <= it.max_length;
             let headroom_quarters = schedules.iter().rfind(is_due)?.headroom_quarters;
             // After the far application's reset, the bytes have no receiver.
-            (flow.peer_abort.is_none() && !flow.window.is_held)
+            flow.peer_abort
+                .is_none()
                 .then(|| (id, flow.get_owner(), flow.window.get_credit_step(), headroom_quarters))
         });
         for (id, owner, step, headroom_quarters) in due_flows.collect::<Vec<_>>() {

@@ -178,19 +178,24 @@ fn receiver_shrinks_the_windows_of_one_owner_and_then_refuses_it() {
 
 #[test]
 fn idle_flows_that_all_fill_lose_only_their_owners_excess() {
-    let (mut table, budget) = (FlowTable::new(Side::Shop), create_budget(1 << 20, 20 << 20));
+    let (mut pair, budget) = (Pair::new(), create_budget(1 << 20, 20 << 20));
+    let table = &mut pair.tables[SHOP];
     table.set_budget(budget.clone());
-    let bystander = open_stream(&mut table, 2, Class::Bulk).unwrap();
-    let ids: Vec<_> = (0..1000).map(|_| open_stream(&mut table, 1, Class::Bulk).unwrap()).collect();
-    [bystander].into_iter().chain(ids).for_each(|id| fill_stream(&mut table, id));
+    let bystander = open_stream(table, 2, Class::Bulk).unwrap();
+    let ids: Vec<_> = std::iter::from_fn(|| open_stream(table, 1, Class::Bulk).ok()).collect();
+    [bystander].iter().chain(&ids).for_each(|&id| fill_stream(table, id));
     table.run_maintenance(Timestamp::ZERO);
-    assert!((19 << 20..=20 << 20).contains(&budget.get_usage().memory), "{:?}", budget.get_usage());
-    assert_eq!(table.get_class(bystander), Some(Class::Bulk));
-    let newcomer = open_stream(&mut table, 3, Class::Bulk).unwrap();
-    fill_stream(&mut table, newcomer);
-    table.run_maintenance(Timestamp::ZERO);
-    assert!(budget.get_usage().memory <= 20 << 20, "{:?}", budget.get_usage());
-    assert_eq!(table.get_class(newcomer), Some(Class::Bulk));
+    assert!((17 << 20..=20 << 20).contains(&budget.get_usage().memory), "{:?}", budget.get_usage());
+    assert_eq!(table.get_flow_count(), ids.len() + 1);
+    let newcomers = [(); 40].map(|()| open_stream(table, 3, Class::Bulk).unwrap());
+    assert!(table.poll_write_capacity(newcomers[0]) >= 32 << 10);
+    for _ in 0..10 {
+        newcomers.into_iter().for_each(|id| fill_stream(&mut pair.tables[SHOP], id));
+        pair.exchange();
+        assert!(budget.get_usage().memory <= 20 << 20, "{:?}", budget.get_usage());
+    }
+    assert!(!pair.ends[CONNECTOR].is_empty());
+    assert!(pair.ends[CONNECTOR].iter().all(|(id, _)| ids.contains(id)));
 }
 
 #[test]
@@ -475,4 +480,100 @@ fn withheld_bytes_stay_withheld_in_a_new_process() {
         pair.deliver(id)
     });
     assert_eq!((deliveries[0], deliveries.iter().sum()), (128 << 10, length));
+}
+
+#[test]
+fn streams_that_fill_before_an_outage_is_detected_stay_within_the_limit() {
+    let budget = create_budget(1 << 20, 32 << 20);
+    let mut shops = [(); 14].map(|()| {
+        let mut table = FlowTable::new(Side::Connector);
+        table.set_budget(budget.clone());
+        let ids: Vec<_> =
+            std::iter::from_fn(|| open_stream(&mut table, 1, Class::Bulk).ok()).collect();
+        table.run_maintenance(Timestamp::ZERO);
+        (table, ids)
+    });
+    let flow_count = budget.get_usage().flow_count;
+    assert!(flow_count > 800, "{flow_count}");
+    for seconds in 0..200 {
+        for (table, ids) in &mut shops {
+            ids.iter().for_each(|&id| fill_stream(table, id));
+        }
+        for (table, _) in &mut shops {
+            table.is_peer_unreachable = seconds >= 2;
+            table.run_maintenance(Timestamp::ZERO + Duration::from_secs(seconds));
+            assert!(budget.get_usage().memory <= 32 << 20, "{:?}", budget.get_usage());
+        }
+    }
+    assert_eq!(budget.get_usage().flow_count, flow_count);
+}
+
+#[test]
+fn outage_causes_no_eviction_in_any_session() {
+    let budget = create_budget(100, 4 << 20);
+    let mut tables = [(); 2].map(|()| FlowTable::new(Side::Connector));
+    tables[0].is_peer_unreachable = true;
+    for (table, length) in tables.iter_mut().zip([7 << 19, 1 << 20]) {
+        table.set_budget(budget.clone());
+        receive_opening(table, FlowId(2));
+        table.receive_chunk(Timestamp::ZERO, FlowId(2), 0, vec![0; length].into()).unwrap();
+    }
+    for (seconds, expected_counts) in [(0, [1, 1]), (4, [1, 1]), (5, [0, 1])] {
+        let now = Timestamp::ZERO + Duration::from_secs(seconds);
+        tables.iter_mut().for_each(|table| table.run_maintenance(now));
+        assert_eq!(tables.each_ref().map(FlowTable::get_flow_count), expected_counts);
+        tables[0].is_peer_unreachable = false;
+    }
+}
+
+#[test]
+fn fast_streams_that_pause_together_fit_the_receivers_memory() {
+    let mut pair = Pair::new();
+    pair.tables[SHOP].read_ahead = [100 << 20; 4];
+    pair.tables[CONNECTOR].set_budget(create_budget(100, 32 << 20));
+    let ids = [(); 12].map(|()| open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap());
+    for round in 0..20 {
+        ids.into_iter().for_each(|id| fill_stream(&mut pair.tables[SHOP], id));
+        pair.exchange();
+        assert_eq!(pair.tables[CONNECTOR].get_flow_count(), ids.len());
+        if round < 15 {
+            assert!(ids.map(|id| pair.deliver(id)).iter().sum::<usize>() > 0 || round % 2 == 1);
+        }
+    }
+}
+
+#[test]
+fn writer_beside_idle_streams_or_after_urgent_bytes_continues_in_an_outage() {
+    for (idle_count, mark_count) in [(4000, 0), (0, 2)] {
+        let mut pair = Pair::new();
+        let table = &mut pair.tables[SHOP];
+        (0..idle_count).for_each(|_| _ = open_stream(table, 2, Class::Bulk).unwrap());
+        let id = open_stream(table, 1, Class::Bulk).unwrap();
+        (0..mark_count).for_each(|_| table.mark_urgent(id));
+        table.is_peer_unreachable = true;
+        assert!(write_without_deliveries(&mut pair, id) <= 100);
+        let table = &mut pair.tables[SHOP];
+        assert!(table.flows[&id].stream.send.get_length() > 7 << 20);
+        // No byte leaves before the peer has all marks.
+        for _ in 0..mark_count {
+            table.wake_writer(pair.now, id);
+            assert_eq!(table.flows[&id].stream.send.get_unsent_length(), 0);
+            table.flows.get_mut(&id).unwrap().window.confirm_urgent_mark();
+        }
+        table.wake_writer(pair.now, id);
+        assert_eq!(table.flows[&id].stream.send.get_unsent_length(), 128 << 10);
+    }
+}
+
+#[test]
+fn socket_buffer_grows_with_a_burst_only_while_memory_is_ample() {
+    for (memory, length, expected_size) in
+        [(64 << 20, 100, 40 << 10), (64 << 20, 5000, 128 << 10), (512 << 10, 5000, 20 << 10)]
+    {
+        let mut table = FlowTable::new(Side::Shop);
+        table.set_budget(create_budget(100, memory));
+        let id = open_stream(&mut table, 1, Class::Bulk).unwrap();
+        table.write_stream(id, &vec![0; length]);
+        assert_eq!(table.get_socket_buffer_size(id), Some(expected_size));
+    }
 }

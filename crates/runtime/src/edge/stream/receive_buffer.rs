@@ -6,6 +6,7 @@
 
 use std::io::{self, Read};
 
+use nestgate_node::{BURST_SOCKET_BUFFER, INITIAL_SOCKET_BUFFER};
 use socket2::Socket;
 use tracing::debug;
 
@@ -19,8 +20,13 @@ const COMPACTING_WINDOW: i32 = 2048;
 /// The bit of `SO_BUF_LOCK` for the send buffer.
 const SOCK_SNDBUF_LOCK: i32 = 1;
 
-/// Selects the window scale. Call it before the handshake.
+/// Selects the window scale, and the first window. Call it before the handshake.
 pub(in crate::edge) fn limit_window_scale(socket: &Socket) -> io::Result<()> {
+    // A locked buffer would select the scale too.
+    if unlock_buffer(socket) {
+        lock_buffer(socket, compute_max_length(INITIAL_SOCKET_BUFFER));
+        unlock_buffer(socket);
+    }
     set_option(socket, libc::SOL_TCP, libc::TCP_WINDOW_CLAMP, MAX_WINDOW)
 }
 
@@ -49,7 +55,9 @@ impl ReceiveBuffer {
     }
 
     pub(super) fn resize(&mut self, socket: &Socket, size: usize) {
-        self.size = size;
+        // An offered window cannot be retracted. On an old kernel, it is that of the default buffer.
+        let min_size = if unlock_buffer(socket) { self.size } else { BURST_SOCKET_BUFFER };
+        self.size = size.max(min_size);
         self.open_window(socket);
         lock_buffer(socket, self.get_max_length());
         unlock_buffer(socket);
@@ -86,9 +94,13 @@ impl ReceiveBuffer {
         }
     }
 
-    /// The most bytes that are unread or within the window. Compacted, they take 15% more memory.
+    /// Whether a read of `length` bytes suggests that the window has limited the sender.
+    pub(super) fn is_window_limited(&self, length: usize) -> bool {
+        length >= self.get_max_length() / 3
+    }
+
     fn get_max_length(&self) -> usize {
-        self.size / 4 * 3
+        compute_max_length(self.size)
     }
 
     /// The kernel lowers the clamp for a small buffer, and does not raise it for a larger one.
@@ -99,6 +111,12 @@ impl ReceiveBuffer {
     }
 }
 
+/// The most bytes that are unread or within the window of a buffer of `size` bytes. Compacted, they
+/// take 15% more memory.
+fn compute_max_length(size: usize) -> usize {
+    size / 4 * 3
+}
+
 fn lock_buffer(socket: &Socket, size: usize) {
     let half_size = (size / 2) as i32;
     if set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, half_size).is_err() {
@@ -106,9 +124,9 @@ fn lock_buffer(socket: &Socket, size: usize) {
     }
 }
 
-/// Before Linux 5.15 this fails, and the buffer stays locked.
-fn unlock_buffer(socket: &Socket) {
-    _ = set_option(socket, libc::SOL_SOCKET, libc::SO_BUF_LOCK, SOCK_SNDBUF_LOCK);
+/// Returns whether it has succeeded. Before Linux 5.15 the buffer stays locked.
+fn unlock_buffer(socket: &Socket) -> bool {
+    set_option(socket, libc::SOL_SOCKET, libc::SO_BUF_LOCK, SOCK_SNDBUF_LOCK).is_ok()
 }
 
 fn set_buffer_option(socket: &Socket, level: i32, name: i32, value: i32) {
