@@ -1,6 +1,6 @@
 # A reload that changed `routed_tcp_ports` broke open connections
 
-Suspected by an independent model tester. `pool-16` reproduces it.
+Found by an independent model tester: `sockets-11`. `pool-16` also removes a port.
 
 ## Symptom
 
@@ -28,4 +28,4 @@ ends' lists differ.
 
 ## Tests
 
-The case, and `large_segment_is_split_with_its_fin_at_the_end`.
+The cases, and `large_segment_is_split_with_its_fin_at_the_end`.

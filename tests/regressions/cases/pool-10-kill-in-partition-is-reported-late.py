@@ -8,6 +8,7 @@ Failure: the hubs wait for the liveness FIN, whose retransmissions have backed o
 
 import socket
 import time
+from pathlib import Path
 
 from harness.case import IS_CONTROL, get_error_name, get_option, report_verdict
 from harness.cluster import (
@@ -20,6 +21,9 @@ from harness.cluster import (
 from harness.sockets import open_socket
 
 PARTITION_DURATION_S, MAX_DELAY_S = get_option("PARTITION_S", 16), 7
+# Before Linux 6.15, the documented limit is the partition's duration.
+if not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists():
+    MAX_DELAY_S += PARTITION_DURATION_S
 
 build_topology(
     shop_count=1, hub_count=2, connector_count=1, has_etcd=False, has_lte=False, has_delay=False

@@ -19,6 +19,7 @@ from harness.cluster import (
     build_topology,
     find_preferred_connector,
     get_lan_address,
+    get_status,
     kill_gateway,
     launch_cluster,
     launch_gateway,
@@ -37,6 +38,11 @@ def find_closed_flow(shop, port):
     lines = Path(RUN_DIRECTORY, f"shop-{shop}.flow").read_text().split("\n")[:-1]
     flows = (json.loads(line) for line in lines if f':{port}"' in line)
     return next((flow for flow in flows if flow.get("end")), None)
+
+
+def has_session(shop):
+    sessions = (it for worker in get_status(connector)["workers"] for it in worker["sessions"])
+    return any(it["peer"] == f"shop-{shop}" and it["connected"] for it in sessions)
 
 
 def measure_end(port, is_restarted):
@@ -80,6 +86,7 @@ results = [measure_end(7001, is_restarted=True)]
 echo_endpoint = (get_lan_address(destination), 7000)
 start_echo_server(f"lan-{destination}", echo_endpoint)
 assert wait_until(lambda: is_echoed(f"lan-{source}", echo_endpoint), 20) is not None
+assert wait_until(lambda: has_session(destination), 20) is not None
 time.sleep(4)
 results.append(measure_end(7002, is_restarted=False))
 expected_length = len(MESSAGE) if IS_CONTROL else 0
