@@ -66,6 +66,10 @@ impl PathSender {
     pub(crate) fn update_class_shares(&mut self, now: Timestamp) {
         self.shares.update(now);
     }
+
+    pub(crate) fn handle_pause(&mut self, duration: Duration) {
+        self.shares.handle_pause(duration);
+    }
 }
 
 /// What the packets of one flush hold.

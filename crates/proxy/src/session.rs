@@ -183,6 +183,7 @@ impl Session {
     /// Takes the length of a pause of this gateway, before the packets that have waited for it.
     pub fn handle_pause(&mut self, duration: Duration) {
         self.subflows.handle_pause(duration);
+        self.paths.iter_mut().for_each(|path| path.handle_pause(duration));
     }
 
     /// Whether video or bulk that may use `path` has unsent bytes, or a test loads it.
@@ -428,6 +429,12 @@ impl Session {
             let connect_at = self.subflows.run_maintenance(now, signals, &mut self.flows);
             self.maintenance_at = connect_at.min(now + MAINTENANCE_INTERVAL);
             self.adjusted_routes = self.subflows.adjust_routes(now, &self.routes, signals);
+            self.subflows.withdraw_abandoned_elastic_chunks(
+                now,
+                &self.routes,
+                signals,
+                &mut self.flows,
+            );
             self.datagrams.expire_queued(now);
             self.measure_packet_queues();
             self.flows.run_maintenance(now);

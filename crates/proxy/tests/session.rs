@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use nestgate_proxy::{
     Credentials, FlowId, FlowOpening, FlowProfile, InnerPacket, ResourceBudget, Resources,
-    SegmentJoiner, Session, SessionEvent, Side,
+    SegmentJoiner, Session, SessionEvent, Side, is_handshake_start,
 };
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{
@@ -26,8 +26,10 @@ const DELAYS: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(
 const PROFILE: FlowProfile =
     FlowProfile { class: Class::Bulk, realtime: false, early_accept: false };
 
-/// The receiver, path, class and payload.
-type Packet = (usize, usize, Class, Vec<u8>);
+const ACTIVE_HUB: GatewayId = GatewayId(1);
+
+/// The receiver, path, class, hub and payload.
+type Packet = (usize, usize, Class, Option<GatewayId>, Vec<u8>);
 
 struct Pair {
     now: Timestamp,
@@ -100,7 +102,10 @@ impl Pair {
             self.now += Duration::from_millis(1);
             let now = self.now;
             while let Some(entry) = self.in_flight.first_entry().filter(|e| e.key().0 <= now) {
-                let (receiver, path, class, payload) = entry.remove();
+                let (receiver, path, class, hub, payload) = entry.remove();
+                if receiver == CONNECTOR && is_handshake_start(&payload) {
+                    self.sessions[CONNECTOR].record_handshake_relay(now, hub.unwrap_or(ACTIVE_HUB));
+                }
                 if let Some(packet) = self.joiners[receiver].insert(now, path, &payload) {
                     self.sessions[receiver].handle_packet(now, path, class, packet);
                 }
@@ -120,7 +125,13 @@ impl Pair {
                         if !is_dropped(end, &packet) {
                             self.in_flight.insert(
                                 (now + self.delays[packet.path], self.packet_count),
-                                (1 - end, packet.path, packet.class, packet.payload.to_vec()),
+                                (
+                                    1 - end,
+                                    packet.path,
+                                    packet.class,
+                                    packet.hub,
+                                    packet.payload.to_vec(),
+                                ),
                             );
                         }
                     },
@@ -274,9 +285,15 @@ fn handshake_that_only_the_shop_completed_is_replaced_after_a_failover() {
     assert_eq!(pair.read_lengths[CONNECTOR], 100);
 }
 
-#[test]
-fn subflow_that_the_connector_has_lost_is_replaced_within_three_seconds_on_satellite() {
+/// Returns two ends on a satellite, of which the connector has just lost its subflows, and the shop
+/// has a payment to send.
+fn create_satellite_pair_without_subflows(standby: Option<GatewayId>) -> Pair {
     let mut pair = Pair::new_unconnected();
+    if standby.is_some() {
+        let attachment = Attachment { counter: 0, hub: ACTIVE_HUB, graceful: true };
+        pair.sessions[SHOP].set_attachment(pair.now, attachment);
+        pair.sessions[SHOP].set_standby(pair.now, standby);
+    }
     pair.delays.fill(Duration::from_millis(300));
     let usable = [std::array::from_fn(|path| path == 0); 4];
     let routes = Routes { control: Some(0), pinned: [Some(0); 4], usable, ..Routes::default() };
@@ -284,11 +301,87 @@ fn subflow_that_the_connector_has_lost_is_replaced_within_three_seconds_on_satel
     pair.run_for(5000, |_, _| false);
     pair.sessions[CONNECTOR].reconnect();
     pair.start_transfer(SHOP, Class::Payment, 100);
+    pair
+}
+
+#[test]
+fn subflow_that_the_connector_has_lost_is_replaced_within_three_seconds_on_satellite() {
+    let mut pair = create_satellite_pair_without_subflows(None);
     pair.run_for(1400, |_, _| false);
     assert!(!pair.sessions[CONNECTOR].is_connected());
     // The handshake takes two RTTs, and the payment half of one.
     pair.run_for(1550, |_, _| false);
     assert_eq!(pair.read_lengths[CONNECTOR], 100);
+}
+
+#[test]
+fn replacement_on_satellite_takes_no_longer_if_any_one_packet_is_lost() {
+    for lost_index in 0.. {
+        let mut pair = create_satellite_pair_without_subflows(Some(GatewayId(2)));
+        let sent_count = Cell::new(0);
+        pair.run_for(2950, |_, _| sent_count.replace(sent_count.get() + 1) == lost_index);
+        assert_eq!(pair.read_lengths[CONNECTOR], 100, "lost_index {lost_index}");
+        if sent_count.get() <= lost_index {
+            break;
+        }
+    }
+}
+
+#[test]
+fn first_payment_after_an_idle_period_crosses_the_standby_if_it_has_no_answer() {
+    for (is_hub_cut, is_metered, expects_copy) in
+        [(true, false, true), (false, false, false), (true, true, false)]
+    {
+        let mut pair = Pair::new();
+        let shop = &mut pair.sessions[SHOP];
+        shop.is_metered = is_metered;
+        shop.set_attachment(pair.now, Attachment { counter: 0, hub: ACTIVE_HUB, graceful: true });
+        shop.set_standby(pair.now, Some(GatewayId(2)));
+        pair.run_for(3000, |_, _| false);
+        pair.start_transfer(SHOP, Class::Payment, 100);
+        let has_copy = Cell::new(false);
+        pair.run_for(90, |_, packet| {
+            has_copy.set(has_copy.get() || packet.hub.is_some());
+            is_hub_cut && packet.hub.is_none()
+        });
+        assert_eq!(has_copy.get(), expects_copy);
+        assert_eq!(pair.read_lengths[CONNECTOR] == 100, expects_copy || !is_hub_cut);
+    }
+}
+
+#[test]
+fn bulk_leaves_an_abandoned_path_although_no_report_arrives() {
+    let mut pair = Pair::new();
+    pair.start_transfer(SHOP, Class::Bulk, 3000);
+    pair.run_for(100, |_, packet| packet.path == 0 && packet.payload.len() > 200);
+    let usable = [std::array::from_fn(|path| path == 1); 4];
+    let routes = Routes { control: Some(1), pinned: [Some(1); 4], usable, ..Routes::default() };
+    assert_eq!(pair.read_lengths[CONNECTOR], 0);
+    pair.sessions[SHOP].set_routes(routes);
+    pair.run_for(400, |_, packet| packet.path == 0);
+    assert_eq!(pair.read_lengths[CONNECTOR], 3000);
+}
+
+#[test]
+fn packet_leaves_in_one_burst_after_a_long_pause() {
+    for (pause_millis, expects_split) in [(0, true), (500, false)] {
+        let mut pair = Pair::new();
+        pair.batch_times[SHOP] = Duration::from_millis(20);
+        pair.sessions[SHOP].handle_pause(Duration::from_millis(pause_millis));
+        pair.start_transfer(SHOP, Class::Bulk, 200_000);
+        let is_split = (0..1000).any(|_| {
+            let is_incomplete = Cell::new(false);
+            pair.run_for(1, |_, packet| {
+                // A segment ends with its index, the number of segments and a marker.
+                if let (0, &[.., index, count, 0xff]) = (packet.path, packet.payload) {
+                    is_incomplete.set(index + 1 < count);
+                }
+                false
+            });
+            is_incomplete.get()
+        });
+        assert_eq!(is_split, expects_split, "pause_millis {pause_millis}");
+    }
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod tests;
 use std::cmp::Ordering;
 use std::time::Duration;
 
+use nestgate_wire::frame::MIN_INNER_PACKET;
 use nestgate_wire::{
     Class, ClockCredit, MAX_PATHS, MAX_REALTIME_DELAY, PathSignal, Routes, Timestamp,
     is_realtime_capable,
@@ -32,6 +33,8 @@ const PREFERENCE_COST: f32 = 0.050;
 const LOSS_COST: f32 = 1.0;
 /// Repeats repair a loss below this fraction, so it is no reason to move.
 const TOLERATED_LOSS: f32 = 0.06;
+/// The size of a typical payment. It takes one packet at an MTU of 1,228 bytes, and three at 576.
+const MESSAGE_BYTES: usize = 1100;
 /// The hold-down of a path that was left. It doubles with each flap, up to the maximum.
 const MIN_HOLD_DOWN: Duration = Duration::from_secs(1);
 const MAX_HOLD_DOWN: Duration = Duration::from_secs(32);
@@ -256,8 +259,12 @@ impl PathSelector {
         let mut routes = Routes {
             realtime_capable,
             repeat_counts: std::array::from_fn(|path| {
-                let is_useless = has_overflowed || signals[path].is_reliable;
-                if is_useless { 0 } else { self.qualities[path].get_repeat_count(now) }
+                let quality = &self.qualities[path];
+                match (has_overflowed, signals[path].is_reliable) {
+                    (true, _) => 0,
+                    (false, true) => quality.get_tcp_repeat_count(now),
+                    (false, false) => quality.get_repeat_count(now),
+                }
             }),
             // A metered path pays for repeats only once it has measurable loss.
             repeats_payments: std::array::from_fn(|path| {
@@ -490,5 +497,16 @@ fn compute_rtt_offset(
 fn compute_load_cost(signal: &PathSignal) -> f32 {
     (signal.queue_delay - signal.queue_budget).max(0.0)
         + (signal.return_queue_delay - signal.queue_budget).max(0.0)
-        + LOSS_COST * (signal.loss - TOLERATED_LOSS).max(0.0)
+        + LOSS_COST * (compute_message_loss(signal) - TOLERATED_LOSS).max(0.0)
+}
+
+/// The probability that a message loses one of the packets into which a small MTU cuts it. A path that
+/// begins to pass only small packets shows little loss at first, since most of its packets are small.
+fn compute_message_loss(signal: &PathSignal) -> f32 {
+    match MESSAGE_BYTES.div_ceil(usize::from(signal.max_inner_packet).max(MIN_INNER_PACKET)) {
+        packet_count @ 2.. if signal.max_inner_packet > 0 => {
+            1.0 - (1.0 - signal.loss).powi(packet_count as i32)
+        }
+        _ => signal.loss,
+    }
 }

@@ -321,12 +321,29 @@ impl SubflowSet {
     ) {
         for (path, signal) in signals.into_iter().enumerate() {
             let index = SubflowIndex::new(path, Class::Payment);
-            let oldest = self.slots[index.0].current.as_ref().and_then(|it| it.sent_chunks.front());
-            let timeout = || 2 * Duration::from_secs_f32(signal.get_rtt()) + ABANDONED_CHUNK_MARGIN;
-            if oldest.is_some_and(|chunk| now - chunk.sent_at > timeout()) {
+            if self.has_overdue_chunk(now, index, signal) {
                 self.reinject_chunks(index, flows, |class| {
                     let route = class.map_or(routes.control, |class| routes.pinned[class as usize]);
                     route.is_some_and(|route| route != path)
+                });
+            }
+        }
+    }
+
+    /// The same for video and bulk. It needs no report, since the peer may still send those on that path.
+    pub(crate) fn withdraw_abandoned_elastic_chunks(
+        &mut self,
+        now: Timestamp,
+        routes: &Routes,
+        signals: [&PathSignal; MAX_PATHS],
+        flows: &mut FlowTable,
+    ) {
+        for (path, signal) in signals.into_iter().enumerate() {
+            let index = SubflowIndex::new(path, Class::Bulk);
+            if self.has_overdue_chunk(now, index, signal) {
+                self.reinject_chunks(index, flows, |class| {
+                    let usable = class.map(|class| routes.usable[class as usize]);
+                    usable.is_some_and(|usable| !usable[path] && usable.contains(&true))
                 });
             }
         }
@@ -507,6 +524,12 @@ impl SubflowSet {
             }
         }
         has_restarted
+    }
+
+    fn has_overdue_chunk(&self, now: Timestamp, index: SubflowIndex, signal: &PathSignal) -> bool {
+        let oldest = self.slots[index.0].current.as_ref().and_then(|it| it.sent_chunks.front());
+        let timeout = || 2 * Duration::from_secs_f32(signal.get_rtt()) + ABANDONED_CHUNK_MARGIN;
+        oldest.is_some_and(|chunk| now - chunk.sent_at > timeout())
     }
 
     fn start_handshake(

@@ -31,6 +31,10 @@ const BURSTS_PER_PACKET: f64 = 16.0;
 /// At the rate that a backlog has really had, a packet takes at most this many seconds. If either end
 /// pauses for most of the time, that rate is a hundredth of the path's.
 const MAX_ACTUAL_PACKET_TIME: f64 = 0.25;
+/// For `PAUSE_EFFECT_TIME` after a pause of this length, a packet is no longer than its first burst.
+/// Its last segments would otherwise wait out the next pause, and delay all that follows by another.
+const MIN_LONG_PAUSE: Duration = Duration::from_millis(250);
+const PAUSE_EFFECT_TIME: Duration = Duration::from_secs(2);
 /// The greatest probability that a packet of several segments loses one. It is under the 2% of
 /// headers that such a packet saves.
 const MAX_PACKET_LOSS: f64 = 0.01;
@@ -57,9 +61,17 @@ pub(super) struct ClassShares {
     recent_backlog_time: f64,
     has_backlog: bool,
     decayed_at: Timestamp,
+    pause_effect_until: Timestamp,
 }
 
 impl ClassShares {
+    /// Takes a pause of this gateway that has begun since the latest [`update`](Self::update).
+    pub(super) fn handle_pause(&mut self, duration: Duration) {
+        if duration >= MIN_LONG_PAUSE {
+            self.pause_effect_until = self.decayed_at + duration + PAUSE_EFFECT_TIME;
+        }
+    }
+
     pub(super) fn update(&mut self, now: Timestamp) {
         let elapsed = (now - std::mem::replace(&mut self.decayed_at, now)).as_secs_f64();
         self.bulk_wait += elapsed;
@@ -290,7 +302,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let mut bytes = 0;
         // The streams of either class first complete the packet that has begun to leave.
         if self.get_unsent_class(path).is_none() && self.can_use(path, class) {
-            bytes = self.seal_chunks(path, class);
+            bytes = self.seal_chunks(path, class, burst);
         }
         let sender = &mut self.paths[path];
         let Some(subflow) = self.subflows.get_usable(SubflowIndex::new(path, class)) else {
@@ -298,7 +310,9 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         };
         if let Some(packet) = &mut subflow.elastic.unsent {
             let template = Content::Chunks.make_packet(path, packet.class);
-            packet.emit_segments(burst, |segment| {
+            // An ACK can add one segment to a packet that was sized for this burst.
+            let max_count = burst + usize::from(self.now < sender.shares.pause_effect_until);
+            packet.emit_segments(max_count, |segment| {
                 bytes += emit_payload(&mut sender.pacer, &mut self.emit, template, segment);
             });
         }
@@ -309,7 +323,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
     /// Builds the next packet of the streams of `class`. Sends it if it needs no segments, and
     /// returns the bytes sent.
-    fn seal_chunks(&mut self, path: usize, class: Class) -> usize {
+    fn seal_chunks(&mut self, path: usize, class: Class, burst: usize) -> usize {
         let segment_size = self.get_packet_size(path) + 1;
         let skip = self.compute_skip(path, class);
         let sender = &mut self.paths[path];
@@ -329,6 +343,11 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let byte_count = (rate * MAX_PACKET_TIME.max(BURSTS_PER_PACKET * batch_time))
             .min(sender.shares.get_path_rate(rate) * MAX_ACTUAL_PACKET_TIME)
             .min(subflow.elastic.length_limit.get_max_length() as f64);
+        let byte_count = if self.now < sender.shares.pause_effect_until {
+            byte_count.min((burst * segment_size) as f64)
+        } else {
+            byte_count
+        };
         let packet_length =
             match compute_segment_count(byte_count, sender.controller.signal.loss, segment_size) {
                 1 => segment_size,

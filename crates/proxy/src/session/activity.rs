@@ -41,6 +41,10 @@ impl Session {
                 || !self.peer.receipts.is_empty()
                 || self.has_unconfirmed_bytes())
         {
+            if self.is_idle(now) && self.peer.unreported_bytes == 0 && self.peer.receipts.is_empty()
+            {
+                self.hubs.resumed_at = Some(now);
+            }
             self.record_payload(now);
         }
     }

@@ -21,6 +21,9 @@ const PEER_SUSPICION_HOLD: Duration = Duration::from_millis(100);
 const MAX_SUSPICION: Duration = Duration::from_secs(1);
 /// An idle session sends its first notice after this long, when a pause of the hub would have ended.
 const IDLE_NOTICE_DELAY: Duration = Duration::from_millis(150);
+/// So a shop suspects its hub by itself if its first payload after an idle period has had no answer
+/// for one RTT and this margin.
+const FIRST_ANSWER_MARGIN: Duration = Duration::from_millis(45);
 /// A confirmation is overdue after one more RTT and this margin, which covers the peer's wait for its
 /// next report, and a normal pause of the hub or the peer.
 const CONFIRMATION_MARGIN: Duration = Duration::from_millis(300);
@@ -44,6 +47,8 @@ const LOSS_STEP_PERCENT: u8 = 3;
 pub(super) struct HubState {
     standby: Option<GatewayId>,
     suspected_at: Option<Timestamp>,
+    /// When its own stream bytes ended the idle state, until the peer answers.
+    pub(super) resumed_at: Option<Timestamp>,
     next_notice_at: Timestamp,
     peer_suspects_until: Timestamp,
     /// The path of the peer's latest notice.
@@ -242,7 +247,8 @@ impl Session {
             self.peer.reported_at = None;
         }
         self.copies.handshake_relays.active = self.attachment.map(|attachment| attachment.hub);
-        let is_suspect = self.is_hub_suspect(now);
+        let answer_due_at = self.poll_first_answer(now);
+        let is_suspect = self.is_hub_suspect(now) || now >= answer_due_at;
         // A shop that only waits for a response notices nothing until its next keepalive.
         let is_downlink_suspect = self.subflows.credentials.side == Side::Connector
             && self.routes.control.is_some_and(|path| self.get_signal(path).is_suspect)
@@ -254,7 +260,7 @@ impl Session {
         });
         let (true, Some(hub), Some(path)) = (is_suspect, self.copies.standby, self.routes.control)
         else {
-            return Timestamp::MAX;
+            return if now < answer_due_at { answer_due_at } else { Timestamp::MAX };
         };
         let first_notice_at = self.hubs.suspected_at.unwrap_or(now) + IDLE_NOTICE_DELAY;
         if self.is_idle(now) && now < first_notice_at {
@@ -265,6 +271,18 @@ impl Session {
             self.queue_hub_message(hub, path, &DatagramHeader::HubSuspect { standby: hub }, 0);
         }
         self.hubs.next_notice_at
+    }
+
+    /// When the answer to a shop's first payload after an idle period is overdue. On a metered uplink
+    /// it never is, because a radio that wakes up would cause copies of each payment.
+    fn poll_first_answer(&mut self, now: Timestamp) -> Timestamp {
+        let is_expected = self.subflows.credentials.side == Side::Shop && !self.is_metered;
+        self.hubs
+            .resumed_at
+            .take_if(|&mut at| !is_expected || self.received_at >= at || now - at >= MAX_SUSPICION);
+        self.hubs.resumed_at.zip(self.routes.control).map_or(Timestamp::MAX, |(at, path)| {
+            at + Duration::from_secs_f32(self.get_signal(path).get_rtt()) + FIRST_ANSWER_MARGIN
+        })
     }
 
     fn get_loss_percent(&self) -> u8 {

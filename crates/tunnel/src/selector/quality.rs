@@ -197,6 +197,12 @@ impl PathQuality {
         }
     }
 
+    /// The same on TCP, whose losses show only as stalls. A repeat cannot overtake a lost packet there,
+    /// but its ACK starts the repair, which would otherwise wait for a call's next datagram.
+    pub(super) fn get_tcp_repeat_count(&self, now: Timestamp) -> u8 {
+        u8::from(self.is_unsteady && self.can_repeat(now))
+    }
+
     /// Whether the path often stalls, or loses several packets in a row.
     pub(super) fn is_unsteady(&self) -> bool {
         self.is_unsteady
