@@ -13,12 +13,20 @@ hub's leg was down at that moment, as it often is at 60% loss.
 A hub that passes as the reference of a test is no longer impaired. A retest gives way to a test of the active hub. Losses
 between echoes count even while the leg is down. The case has 2.5 s.
 
-## Open
+## The flapping leg (`overlap-2`)
 
-The scenario below fails on 2 of seeds 2 to 13, with 3.4 and 5.1 s (`overlap-2`). The lossy hub's leg is down for up to 0.85 s at a
-time. No test starts meanwhile, one ends without a verdict, and the outage is too short for a failover at 600 ms. Testing a
-hub whose leg has only just failed, and keeping the verdict until the leg returns, is the next thing to try.
+The scenario below still failed on 8 of seeds 2 to 41, with up to 5.1 s. At 60% loss the hub's leg and its path to the shop
+fail in turn, and each recovery restarts one of the failover's two comparisons. So the hub counted as down for up to 1.2 s
+without being left. Meanwhile no test started, a verdict was discarded, and an impaired hub that was down was not left.
+
+| change | failed seeds of 2 to 61 |
+| --- | --- |
+| On a long path, a suspect hub is tested at once, also with its leg down. A verdict stands if the leg has recovered during the test. | 6 |
+| Instead, it stands if the reference reaches more connectors, since the failover should then have acted already. A failover on a long path discards an older finding on the new hub, which had sent one shop back. | 0 |
+
+A hub with a finding is now also left while it counts as down. The cost is one more test, of about a second, per suspicion
+on a long path that carries traffic, with a backoff of up to 32 s.
 
 ## Tests
 
-The case, which needs an idle machine, and `scenarios/overlap/lossy-hub-after-another.toml`.
+The case, which needs an idle machine, `overlap-2`, and `scenarios/overlap/lossy-hub-after-another.toml`.

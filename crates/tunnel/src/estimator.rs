@@ -190,6 +190,11 @@ impl Estimator {
         self.capacity
     }
 
+    /// The highest sequence number and the packet count of the latest feedback.
+    pub(crate) fn get_packet_counts(&self) -> (u64, u64) {
+        self.previous.map_or((0, 0), |it| (it.sequence.into(), it.packet_count.into()))
+    }
+
     /// Excludes the packets lost in an outage from the loss estimate.
     pub(crate) fn clear_loss(&mut self) {
         self.sent_count = 0.0;

@@ -208,6 +208,12 @@ impl Path {
         (self.sent_bytes, self.received_bytes)
     }
 
+    /// The packets sent, up to the newest that feedback has reported, and those that have arrived.
+    /// Both counts wrap at 32 bits.
+    pub fn get_outgoing_packet_counts(&self) -> (u64, u64) {
+        self.estimator.get_packet_counts()
+    }
+
     /// The packets that the peer has sent, up to the newest that arrived, and those received.
     /// Neither count has the packets that an outage lost.
     pub fn get_incoming_packet_counts(&self) -> (u64, u64) {

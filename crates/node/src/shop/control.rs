@@ -89,6 +89,7 @@ impl Shop {
             .collect();
         let is_quiet = self.hubs.links.iter().any(|link| link.dialer.is_quiet);
         self.hubs.search_connectors(now, &connectors, is_quiet, &mut self.rng);
+        self.hubs.search_faster_route(now, self.get_active_hub(), is_quiet, &mut self.rng);
     }
 
     fn list_permitted_classes(&self) -> [[bool; 4]; MAX_PATHS] {

@@ -16,6 +16,7 @@ use rand::rngs::StdRng;
 
 use super::hub_link::{HubLink, HubState, SessionConnector};
 use super::hub_pool::HubPool;
+use super::hub_routes::is_route_slower;
 
 /// The time between two rounds of a comparison, and the time by which the active hub's answer may
 /// trail another's. Each grows by an eighth of the RTT.
@@ -26,6 +27,12 @@ const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 /// While the active hub answers on another uplink, it is left only after one has failed for this
 /// long. Random loss rarely hides every answer of so many rounds.
 const LIVE_HUB_MARGIN: Duration = Duration::from_millis(750);
+/// On a lossy uplink, a comparison lasts until chance explains the active hub's silence with at most
+/// this probability. It sends that hub a ping in about each `PING_INTERVAL`, after `EARLY_PING_COUNT`
+/// that have made the path suspect or follow at once.
+const MAX_CHANCE_OF_SILENCE: f64 = 1e-6;
+const PING_INTERVAL: Duration = Duration::from_millis(25);
+const EARLY_PING_COUNT: f64 = 5.0;
 /// An uplink is equivalent to another if its base RTT is within this.
 const RTT_TOLERANCE: Duration = Duration::from_millis(10);
 /// At the start, a more preferred hub may take this much longer to answer than another.
@@ -184,23 +191,16 @@ impl Failover {
             let is_fast = |path: &Path| {
                 other == uplink || rtt.is_none_or(|rtt| path.get_base_rtt() <= rtt + RTT_TOLERANCE)
             };
-            let is_cost_equal = |path: &Path| {
-                !path.is_metered
-                    || active_dialer.get_path(uplink).is_some_and(|suspect| suspect.is_metered)
-            };
             // An idle path shows a dead hub only after its next keepalive.
             let is_recent = |path: &Path| {
                 let answered_at = active_dialer.get_path(uplink).and_then(Path::get_progress_time);
                 other == uplink
                     || path.get_progress_time() >= answered_at.map(|at| at + path.get_base_rtt())
             };
-            let [needed, permitted] = [uplink, other].map(|it| self.permitted_classes[it]);
-            let has_all_classes = needed.iter().zip(permitted).all(|(needed, it)| it || !needed);
             active_dialer.get_path(other).is_some_and(|path| {
-                has_all_classes
+                self.is_substitute((&links[active], other), (&links[active], uplink))
                     && !path.is_suspect()
                     && is_fast(path)
-                    && is_cost_equal(path)
                     && is_recent(path)
             })
         };
@@ -212,6 +212,10 @@ impl Failover {
         let has_answered = (0..MAX_PATHS)
             .any(|path| active_dialer.get_path(path).and_then(Path::get_progress_time).is_some());
         let started_at = if has_answered || rtt < LONG_RTT { now } else { now - rtt };
+        let has_no_gain: Vec<_> = (links.iter())
+            .filter(|link| self.has_better_substitute(&links[active], (link, uplink), connectors))
+            .map(|link| link.dialer.hub)
+            .collect();
         let comparison = self.uplinks[uplink]
             .get_or_insert_with(|| Comparison { started_at, ..Comparison::new(now, rtt) });
         // A comparison that ended before a new hub's first answer would need one more round trip.
@@ -226,6 +230,7 @@ impl Failover {
             let is_useful = !active_dialer.is_working()
                 || (link.is_healthy()
                     && link.impairment_record.is_none()
+                    && !has_no_gain.contains(&link.dialer.hub)
                     && link.count_reached(connectors) >= active_reach);
             link.answer.is_some()
                 && is_useful
@@ -238,14 +243,49 @@ impl Failover {
                     && path.get_progress_time() >= Some(comparison.started_at + path.get_base_rtt())
             });
         comparison.is_active_alive = is_alive;
-        let has_failed = !active_dialer.get_path(uplink).is_some_and(Path::is_up)
-            && (!is_alive || now >= comparison.started_at + LIVE_HUB_MARGIN);
+        let min_duration =
+            if is_alive { LIVE_HUB_MARGIN } else { rtt + compute_loss_margin(links, uplink) };
+        let has_failed =
+            !links[active].is_path_up(uplink) && now >= comparison.started_at + min_duration;
         match comparison.advance(now, rtt, best.and_then(|best| get_answer_time(&links[best]))) {
             Step::Switch if has_failed => return best.map(|best| links[best].dialer.hub),
             Step::Probe => send_probes(links, active, uplink),
             Step::Switch | Step::Wait => {}
         }
         None
+    }
+
+    /// Whether the first path may carry all that the second does, at no greater cost. Each is a hub
+    /// and an uplink.
+    fn is_substitute(&self, path: (&HubLink, usize), replaced: (&HubLink, usize)) -> bool {
+        let [permitted, needed] = [path.1, replaced.1].map(|it| self.permitted_classes[it]);
+        let [is_metered, was_metered] = [path, replaced]
+            .map(|(link, uplink)| link.dialer.get_path(uplink).is_some_and(|it| it.is_metered));
+        needed.iter().zip(permitted).all(|(needed, it)| it || !needed)
+            && (was_metered || !is_metered)
+    }
+
+    /// Whether the route of `replaced` stalls or is too slow for calls, and `link` has a substitute
+    /// that is clearly better.
+    fn has_better_substitute(
+        &self,
+        link: &HubLink,
+        replaced: (&HubLink, usize),
+        connectors: &[SessionConnector],
+    ) -> bool {
+        let get_rtt = |(link, uplink): (&HubLink, usize)| {
+            let path = link.dialer.get_path(uplink).filter(|path| path.is_up())?;
+            Some(path.get_base_rtt().as_secs_f32())
+        };
+        let avoids_impairment =
+            replaced.0.get_impairment().is_some() && link.get_state() <= HubState::Full;
+        (0..MAX_PATHS).filter(|&other| other != replaced.1).any(|other| {
+            get_rtt(replaced).zip(get_rtt((link, other))).is_some_and(|(replaced_rtt, rtt)| {
+                self.is_substitute((link, other), replaced)
+                    && (avoids_impairment
+                        || is_route_slower((replaced.0, replaced_rtt), (link, rtt), connectors))
+            })
+        })
     }
 
     fn compare_connectors(
@@ -300,15 +340,19 @@ impl Failover {
         // The worst state of a hub that is worth the move, the hubs to consider, and the move's delay.
         let (worst_state, candidate_count, delays) = match active_link.get_state() {
             HubState::Draining => (HubState::Impaired, links.len(), Duration::ZERO..DRAIN_SPREAD),
-            HubState::Impaired => (HubState::Full, links.len(), Duration::ZERO..IMPAIRMENT_SPREAD),
-            HubState::Full => (HubState::Up, links.len(), super::rebalance::MOVE_DELAY),
-            HubState::Up | HubState::Recovering | HubState::Connecting | HubState::Down => {
-                (HubState::Up, active, RETURN_DELAY)
+            // Heavy loss also makes a hub count as down for moments.
+            state if state == HubState::Impaired || active_link.impairment_record.is_some() => {
+                (HubState::Full, links.len(), Duration::ZERO..IMPAIRMENT_SPREAD)
             }
+            HubState::Full => (HubState::Up, links.len(), super::rebalance::MOVE_DELAY),
+            _ => (HubState::Up, active, RETURN_DELAY),
         };
-        let is_up = |link: &HubLink, uplink| link.dialer.get_path(uplink).is_some_and(Path::is_up);
         let has_all_uplinks = |link: &HubLink| {
-            (0..MAX_PATHS).all(|uplink| is_up(link, uplink) || !is_up(active_link, uplink))
+            (0..MAX_PATHS).all(|uplink| {
+                link.is_path_up(uplink)
+                    || !active_link.is_path_up(uplink)
+                    || self.has_better_substitute(link, (active_link, uplink), connectors)
+            })
         };
         let must_leave = active_link.get_state() == HubState::Draining
             || active_link.impairment_record.is_some();
@@ -340,6 +384,15 @@ impl Failover {
         let graceful = active_link.get_impairment().is_none();
         (now >= *at).then_some(Switch { hub: target, graceful })
     }
+}
+
+/// The time by which the loss of `uplink` extends a comparison. That is the loss of its best path,
+/// because a lossy hub must not delay its own replacement.
+fn compute_loss_margin(links: &[HubLink], uplink: usize) -> Duration {
+    let losses = links.iter().filter_map(|link| link.get_round_trip_loss(uplink));
+    let loss = losses.reduce(f64::min).unwrap_or_default().min(0.99);
+    let ping_count = MAX_CHANCE_OF_SILENCE.log(loss) - EARLY_PING_COUNT;
+    PING_INTERVAL.mul_f64(ping_count.max(0.0)).min(LIVE_HUB_MARGIN)
 }
 
 /// Pings every hub on `uplink`, and the active one on its other unmetered uplinks too.

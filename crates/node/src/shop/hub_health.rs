@@ -4,16 +4,17 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use nestgate_proxy::{HubProbe, Session};
+use nestgate_proxy::HubProbe;
 use nestgate_tunnel::Path;
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{Attachment, Class, GatewayId, MAX_PATHS, Timestamp};
 use rand::RngExt;
 
-use super::Shop;
 use super::hub_link::{HubLink, ImpairmentRecord};
 use super::hub_probe::{PairedProbe, Verdict};
+use super::{ConnectorView, Shop};
 use crate::bare_probe::encode_probe;
+use crate::edge::Peer;
 
 /// The loss of a session from which the active hub is tested.
 const MIN_TESTED_LOSS: f32 = 0.03;
@@ -123,9 +124,20 @@ impl HubHealth {
         self.loss_backoff.ends_at = self.loss_backoff.ends_at.max(now + TEST_BACKOFF.start);
     }
 
-    /// Whether `session` gives a reason to test the active hub. `has_new_reference` tells whether the
+    /// Whether `peer` gives a reason to test the active hub. `has_new_reference` tells whether the
     /// standby differs from a lossy reference.
-    fn is_test_due(&self, now: Timestamp, session: &Session, has_new_reference: bool) -> bool {
+    fn is_test_due(
+        &self,
+        now: Timestamp,
+        peer: &Peer<ConnectorView>,
+        has_new_reference: bool,
+    ) -> bool {
+        let session = &peer.session;
+        // Heavy loss hides itself from the session for seconds, which a long path does not have.
+        let is_urgent = peer.state.is_hub_suspect
+            && session.has_long_rtt()
+            && !session.is_idle(now)
+            && !session.get_routes().is_overloaded;
         let mut min_loss = if self.has_disturbed_handshake || self.needs_early_test {
             0.0
         } else if now < self.loss_backoff.ends_at && !has_new_reference {
@@ -139,7 +151,8 @@ impl HubHealth {
             min_loss = min_loss.max(MIN_OVERLOADED_LOSS);
         }
         session.get_end_to_end_loss() >= min_loss
-            || (now >= self.stall_backoff.ends_at && session.is_confirmation_overdue(now))
+            || (now >= self.stall_backoff.ends_at
+                && (is_urgent || session.is_confirmation_overdue(now)))
     }
 }
 
@@ -192,14 +205,20 @@ impl Shop {
         }
     }
 
-    /// On a long path, keeps a hub that has just failed from being the reference in the early test of
-    /// its successor. A second test would end too late.
+    /// Marks a hub that has just failed. On a long path, it must not be the reference in the early test
+    /// of its successor, because a second test would end too late.
     fn demote_failed_hub(&mut self) {
         let Some(Attachment { hub, graceful, .. }) = self.attachment else { return };
         let previous = self.hub_health.active_hub.replace(hub);
-        let failed = previous.filter(|&it| it != hub && !graceful && self.hubs.has_long_rtt);
+        let failed = previous.filter(|&it| it != hub && !graceful);
+        let has_long_rtt = self.hubs.has_long_rtt;
+        if let Some(link) = self.hubs.find_link_mut(hub).filter(|_| failed.is_some()) {
+            // The early test replaces an older finding, which would send the shop back at once.
+            link.impairment_record.take_if(|_| has_long_rtt);
+        }
         if let Some(link) = failed.and_then(|hub| self.hubs.find_link_mut(hub)) {
-            link.is_lossy_reference = true;
+            link.is_lossy_reference |= has_long_rtt;
+            link.is_untested_since_failure = true;
         }
     }
 
@@ -249,10 +268,8 @@ impl Shop {
         }
         self.hub_health.tested_loss = self.hub_health.tested_loss.max(loss);
         if let Some(verdict) = test.poll_verdict(now) {
-            // The loss of a leg is no impairment: the hub reports it, and carries other sessions.
-            // But heavy loss also fails a leg for moments.
-            if !self.can_test_hub(test.get_tested_hub(), connector) && !test.has_scattered_losses()
-            {
+            if self.is_explained_by_leg(now, &test, connector) {
+                self.hub_health.stall_backoff.start_interval(now, STALL_BACKOFF);
                 return Timestamp::MAX;
             }
             self.record_reference(&test, verdict);
@@ -260,6 +277,23 @@ impl Shop {
             return Timestamp::MAX;
         }
         self.hub_health.running.insert(RunningTest { test, connector, path }).test.poll_timeout()
+    }
+
+    /// Whether the tested hub has only lost its leg to `connector`. That is no impairment: the hub
+    /// reports it, and carries other sessions. But heavy loss also fails a leg for moments, and it has
+    /// disturbed the failover if that has not left an active hub for a reference that reaches more.
+    fn is_explained_by_leg(
+        &mut self,
+        now: Timestamp,
+        test: &PairedProbe,
+        connector: GatewayId,
+    ) -> bool {
+        let hubs @ [tested, _] = [test.get_tested_hub(), test.get_reference_hub()];
+        let connectors = self.list_session_connectors(now);
+        let [reach, reference_reach] =
+            hubs.map(|hub| self.hubs.find_link(hub).map(|link| link.count_reached(&connectors)));
+        let is_failover_late = self.get_active_hub() == Some(tested) && reference_reach > reach;
+        !(self.can_test_hub(tested, connector) || test.has_scattered_losses() || is_failover_late)
     }
 
     fn send_bare_probe(&mut self, now: Timestamp, peer: GatewayId, path: usize, probe: HubProbe) {
@@ -283,16 +317,21 @@ impl Shop {
             let find_standby = || self.hubs.find_standby(active, peer.id);
             let has_new_reference =
                 health.lossy_reference.is_some_and(|hub| find_standby() != Some(hub));
-            let is_due = health.is_test_due(now, &peer.session, has_new_reference);
+            let is_due = health.is_test_due(now, peer, has_new_reference);
             is_due.then(|| self.plan_test(now, peer.id, active, find_standby()?))?
         })
     }
 
     fn plan_retest(&self, now: Timestamp) -> Option<RunningTest> {
         let active = self.get_active_hub()?;
+        let active_link = self.hubs.find_link(active)?;
         let link = self.hubs.links.iter().find(|link| {
-            link.is_healthy()
-                && link.impairment_record.is_some_and(|record| now >= record.retest_at)
+            let is_due = match link.impairment_record {
+                Some(record) => now >= record.retest_at,
+                // The failover is about to return to this hub, and loss may have caused its failure.
+                None => link.is_untested_since_failure && link.has_uplink_missing_at(active_link),
+            };
+            link.is_healthy() && is_due
         })?;
         let tested = link.dialer.hub;
         self.sessions.peers.iter().map(|(_, peer)| peer.id).find_map(|connector| {
@@ -310,12 +349,18 @@ impl Shop {
         reference: GatewayId,
     ) -> Option<RunningTest> {
         let peer = &self.sessions.peers[self.sessions.find_index(connector)?];
+        let session = &peer.session;
+        // On a long path, the leg's recovery is known too late to wait for it.
+        let has_leg = self.can_test_hub(tested, connector);
+        let is_recovery_expected = session.has_long_rtt()
+            && self.get_active_hub() == Some(tested)
+            && now >= self.hub_health.stall_backoff.ends_at;
         if peer.state.secondary.is_some()
-            || ![tested, reference].into_iter().all(|hub| self.can_test_hub(hub, connector))
+            || !(has_leg || is_recovery_expected)
+            || !self.can_test_hub(reference, connector)
         {
             return None;
         }
-        let session = &peer.session;
         let control = session.get_routes().control?;
         let reaches_both = |&path: &usize| {
             [tested, reference].into_iter().all(|hub| {
@@ -365,6 +410,7 @@ impl Shop {
         self.hub_health.postpone_test(now);
         let Some(link) = self.hubs.find_link_mut(hub) else { return };
         tracing::debug!(hub = link.dialer.name, ?verdict, "tested a hub");
+        link.is_untested_since_failure = false;
         link.impairment_record = match verdict {
             Verdict::Equal => None,
             Verdict::Impaired(impairment) => {

@@ -12,6 +12,7 @@ use rand::rngs::StdRng;
 use super::hub_routes::RouteComparison;
 use super::rebalance::LoadHistory;
 use crate::dialer::Dialer;
+use crate::health::{LossCounts, RecentCounts};
 use crate::message::{Answer, ConnectorReport, MAX_WATCHED_CONNECTORS, MIN_STALL_COUNT};
 use crate::select_worker;
 use crate::shares::PathShares;
@@ -23,6 +24,8 @@ const STALL_RATIO: u8 = 4;
 const REPORT_SKEW: Duration = Duration::from_millis(900);
 /// A report in a message of its own serves this many later answers too, whose own may be lost.
 const MAX_REPORT_AGE: u32 = 3;
+/// The loss of a path is unknown until this many recent packets have been sent on it.
+const MIN_LOSS_SAMPLE_COUNT: u64 = 4;
 
 /// What a shop knows about a hub, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +77,8 @@ pub(super) struct HubLink {
     pub(super) impairment_record: Option<ImpairmentRecord>,
     /// Whether the hub has lost as many probes as the active one, so that a third must be compared.
     pub(super) is_lossy_reference: bool,
+    /// Whether the shop has left the hub for a failure, and has not tested it since.
+    pub(super) is_untested_since_failure: bool,
     /// Until then, each query comes with an impairment report.
     pub(super) reports_impairment_until: Timestamp,
     pub(super) load: LoadHistory,
@@ -89,6 +94,8 @@ pub(super) struct HubLink {
     changed_at: Timestamp,
     /// Whether each path was up at the latest update; `None` if it has never been.
     working_paths: [Option<bool>; MAX_PATHS],
+    /// For each uplink, the packets to the hub and those from it.
+    recent_packets: [[RecentCounts; 2]; MAX_PATHS],
     /// Since when the hub reports enough stalls for a comparison, and the result of that.
     stalling_since: Option<Timestamp>,
     stalls_more: bool,
@@ -119,6 +126,8 @@ impl HubLink {
             working_paths: [None; MAX_PATHS],
             impairment_record: None,
             is_lossy_reference: false,
+            is_untested_since_failure: false,
+            recent_packets: Default::default(),
             reports_impairment_until: Timestamp::ZERO,
             load: LoadHistory::default(),
             routes: RouteComparison::default(),
@@ -202,6 +211,23 @@ impl HubLink {
         tunnel.get_path(tunnel.find_fastest_path()?).map(Path::get_base_rtt)
     }
 
+    /// Whether the path of `uplink` works.
+    pub(super) fn is_path_up(&self, uplink: usize) -> bool {
+        self.dialer.get_path(uplink).is_some_and(Path::is_up)
+    }
+
+    /// Whether this hub answers on an uplink on which `other` does not.
+    pub(super) fn has_uplink_missing_at(&self, other: &Self) -> bool {
+        (0..MAX_PATHS).any(|uplink| self.is_path_up(uplink) && !other.is_path_up(uplink))
+    }
+
+    /// The recent probability that a ping on `uplink` gets no answer; `None` without measurements.
+    pub(super) fn get_round_trip_loss(&self, uplink: usize) -> Option<f64> {
+        let [up, down] = self.recent_packets[uplink].each_ref().map(RecentCounts::get_counts);
+        (up.sent >= MIN_LOSS_SAMPLE_COUNT)
+            .then(|| 1.0 - (1.0 - up.get_loss_ratio()) * (1.0 - down.get_loss_ratio()))
+    }
+
     /// Call this when traffic moves to the hub: a path that is pinged rarely may have failed unnoticed.
     pub(super) fn ping_paths(&mut self) {
         let paths = self.dialer.tunnel.iter_mut().flat_map(Tunnel::iter_paths_mut);
@@ -260,7 +286,22 @@ impl HubLink {
         }
     }
 
+    /// Leaves out the packets that an outage has lost.
+    fn measure_loss(&mut self, now: Timestamp) {
+        for (uplink, [up, down]) in self.recent_packets.iter_mut().enumerate() {
+            if let Some(path) = self.dialer.get_path(uplink).filter(|path| path.is_up()) {
+                let (sent, received) = path.get_outgoing_packet_counts();
+                up.record_totals(now, LossCounts { sent, lost: sent.saturating_sub(received) });
+                down.record_totals(now, LossCounts::from_path(path));
+            } else {
+                up.skip_interval();
+                down.skip_interval();
+            }
+        }
+    }
+
     fn update_state(&mut self, now: Timestamp) {
+        self.measure_loss(now);
         let state = match &self.answer {
             None => HubState::Connecting,
             Some(_) if !self.dialer.is_working() => HubState::Down,

@@ -10,7 +10,7 @@ use nestgate_tunnel::Tunnel;
 use nestgate_wire::{GatewayId, Role, Timestamp};
 use rand::rngs::StdRng;
 
-use self::search::Search;
+use self::search::{DialSchedule, Search};
 use super::hub_link::{HubLink, update_states};
 use crate::message::ConnectorReport;
 use crate::rendezvous::compute_rank;
@@ -43,6 +43,7 @@ pub(super) struct HubPool {
     /// In the order of `entries`.
     pub(super) links: Vec<HubLink>,
     searches: Vec<Search>,
+    route_search: Option<DialSchedule>,
     /// Whether the fastest uplink that has last worked has an RTT of at least [`LONG_RTT`].
     pub(super) has_long_rtt: bool,
 }
@@ -56,6 +57,7 @@ impl HubPool {
             listed_count: 0,
             links: Vec::new(),
             searches: Vec::new(),
+            route_search: None,
             has_long_rtt: false,
         };
         pool.set_policy_hubs(&[]);

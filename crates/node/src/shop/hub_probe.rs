@@ -30,6 +30,8 @@ const MIN_PAIR_COUNT: u32 = 50;
 const PAIRS_PER_LOSS: u32 = 30;
 /// One large pair leaves per RTT and `LARGE_INTERVAL`, until one crosses the tested hub.
 const LARGE_INTERVAL: Duration = Duration::from_millis(30);
+/// The uplink limits the size of packets if both hubs have lost all of at least this many large pairs.
+const MIN_SIZE_LIMIT_COUNT: u32 = 3;
 
 const TESTED: usize = 0;
 const REFERENCE: usize = 1;
@@ -238,7 +240,14 @@ impl PairedProbe {
             && self.large.lost_counts[REFERENCE] <= 1;
         let is_complete = self.small.pair_count >= MIN_PAIR_COUNT + PAIRS_PER_LOSS * tested_count;
         if tested_count >= thresholds.small_count + LOSS_RATIO * reference_count {
-            Some(Verdict::Impaired(Impairment::HubLossy))
+            // Probes through the active hub share their packets, and so exceed a lower size limit.
+            let is_size_limited = self.large.pair_count >= MIN_SIZE_LIMIT_COUNT
+                && self.large.lost_counts == [self.large.pair_count; 2];
+            Some(if is_size_limited {
+                Verdict::Equal
+            } else {
+                Verdict::Impaired(Impairment::HubLossy)
+            })
         } else if drops_large && self.large.pair_count >= thresholds.large_count {
             Some(Verdict::Impaired(Impairment::HubDropsLargePackets))
         } else {
@@ -286,6 +295,10 @@ mod tests {
     #[test]
     fn faults_of_the_uplink_are_not_attributed_to_the_hub() {
         assert_eq!(run_test(|probe| probe.is_large).0, Verdict::Equal);
+        let is_too_large = |probe: HubProbe| {
+            probe.is_large || (probe.hub == TESTED_HUB && probe.number.is_multiple_of(4))
+        };
+        assert_eq!(run_test(is_too_large).0, Verdict::Equal);
         let mut rng = StdRng::seed_from_u64(1);
         for loss in [0.0, 0.02, 0.06, 0.2, 0.5, 1.0] {
             let verdicts = (0..2000).map(|_| run_test(|_| rng.random_bool(loss)).0);

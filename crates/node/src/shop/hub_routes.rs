@@ -35,7 +35,7 @@ pub(super) fn compare_routes(
                 && other.is_healthy()
                 && other.get_impairment().is_none()
         });
-        let margin = if previous.is_slower { HYSTERESIS } else { 0.0 };
+        let margin = get_margin(link);
         let path_rtt = link.get_fastest_rtt().unwrap_or_default().as_secs_f32();
         let leg_rtt =
             connectors.iter().filter_map(|it| get_leg_rtt(link, it.id)).fold(0.0, f32::max);
@@ -44,17 +44,32 @@ pub(super) fn compare_routes(
         let is_slower = slow_since.is_some_and(|since| {
             others.clone().any(|other| {
                 measure_path_rtt(now, link, other, since).is_some_and(|other_rtt| {
-                    let legs = connectors.iter().filter_map(|it| {
-                        let other_leg = get_leg_rtt(other, it.id).unwrap_or(f32::INFINITY);
-                        Some((path_rtt + get_leg_rtt(link, it.id)?, other_rtt + other_leg))
-                    });
-                    is_other_faster(legs, margin)
+                    is_route_slower((link, path_rtt), (other, other_rtt), connectors)
                 })
             })
         });
-        let needs_replacement = is_slow && leg_rtt > MAX_CALL_RTT / 2.0;
+        let needs_replacement =
+            is_slow && leg_rtt >= MIN_GAINS[usize::from(path_rtt >= MAX_CALL_RTT)];
         links[index].routes = RouteComparison { is_slower, needs_replacement, slow_since };
     }
+}
+
+/// Whether the first hub is too slow for calls to one of `connectors`, and the second clearly faster.
+/// Each comes with the RTT of a path to it, in seconds.
+pub(super) fn is_route_slower(
+    (link, path_rtt): (&HubLink, f32),
+    (other, other_rtt): (&HubLink, f32),
+    connectors: &[SessionConnector],
+) -> bool {
+    let rtts = connectors.iter().filter_map(|it| {
+        let other_leg = get_leg_rtt(other, it.id).unwrap_or(f32::INFINITY);
+        Some((path_rtt + get_leg_rtt(link, it.id)?, other_rtt + other_leg))
+    });
+    is_other_faster(rtts, get_margin(link))
+}
+
+fn get_margin(link: &HubLink) -> f32 {
+    if link.routes.is_slower { HYSTERESIS } else { 0.0 }
 }
 
 /// `rtts` has the RTT to each connector through a hub, and through another. The other must clearly

@@ -11,6 +11,7 @@ use rand::SeedableRng;
 use super::*;
 use crate::message::{Answer, ConnectorReport, ConnectorState};
 use crate::shop::hub_link::update_states;
+use crate::shop::hub_routes::compare_routes;
 
 const CONNECTOR: GatewayId = GatewayId(9);
 const USED_CONNECTOR: SessionConnector = SessionConnector { id: CONNECTOR, is_used: true };
@@ -83,6 +84,7 @@ impl Fixture {
             self.exchange_packets(&is_dropped);
             let active = Some(self.pool.links[self.active].dialer.hub);
             let Self { now, failover, pool, connectors, rng, .. } = self;
+            compare_routes(*now, &mut pool.links, connectors);
             update_states(*now, &mut pool.links);
             let switch = failover.select_hub(*now, pool, active, connectors, rng)?;
             self.active = 1 - self.active;
@@ -192,6 +194,62 @@ fn failed_uplink_causes_no_switch_and_clears_the_hub() {
 fn hub_that_answers_only_on_lte_is_left_after_a_longer_comparison() {
     let switch = Fixture::new().run_until_switch(2000, |hub, uplink| (hub, uplink) == (0, FIBER));
     assert!(matches!(switch, Some((750..=850, false))), "{switch:?}");
+}
+
+#[test]
+fn fiber_is_given_up_for_a_hub_that_carries_calls_if_lte_may_replace_it() {
+    let impairments: [fn(&mut Answer); 2] =
+        [|answer| answer.connectors[0].rtt_micros = 320_000, |answer| answer.is_stalling = true];
+    for impair in impairments {
+        for (active, is_lte_permitted, expects_switch) in
+            [(0, true, false), (0, false, true), (1, true, true), (1, false, false)]
+        {
+            let mut fixture = Fixture::new();
+            fixture.failover.permitted_classes[FIBER] = [true; 4];
+            fixture.failover.permitted_classes[LTE] = [is_lte_permitted; 4];
+            let is_dropped = |hub, uplink| (hub, uplink) == (0, FIBER);
+            fixture.active = active;
+            assert_eq!(fixture.run_until_switch(300, is_dropped), None);
+            impair(fixture.get_answer(1));
+            fixture.pool.links[0].answered_at = Timestamp::MAX;
+            let switch = fixture.run_until_switch(3000, is_dropped);
+            assert_eq!(switch.is_some(), expects_switch, "{active}, {is_lte_permitted}");
+        }
+    }
+}
+
+#[test]
+fn lossy_uplink_extends_the_comparison_but_a_lossy_hub_does_not() {
+    for (lossy_hub_count, expected_millis) in [(1, 0..250), (2, 300..850)] {
+        let mut fixture = Fixture::new();
+        let packet_count = std::cell::Cell::new(0);
+        let is_lost =
+            |hub, _| hub < lossy_hub_count && packet_count.replace(packet_count.get() + 1) % 7 < 2;
+        assert_eq!(fixture.run_until_switch(10_000, is_lost), None);
+        let (millis, _) = fixture.run_until_switch(2000, |hub, _| hub == 0).unwrap();
+        assert!(expected_millis.contains(&millis), "{millis} ms");
+    }
+}
+
+#[test]
+fn all_hubs_are_dialled_with_a_backoff_while_the_active_one_has_a_slow_leg() {
+    for (leg_millis, expected_times) in [(115, &[500, 700, 4700, 4900, 9800][..]), (100, &[])] {
+        let mut fixture = Fixture::new();
+        (0..2).for_each(|hub| fixture.get_answer(hub).connectors[0].rtt_micros = 1000 * leg_millis);
+        assert_eq!(fixture.run_until_switch(1, |_, _| false), None);
+        let Fixture { now, mut pool, mut rng, .. } = fixture;
+        let active = Some(pool.links[0].dialer.hub);
+        pool.set_policy_hubs(&(1..=8).map(make_hub_entry).collect::<Vec<_>>());
+        let mut hubs = BTreeSet::new();
+        let times = Vec::from_iter((0..10_000).step_by(100).filter(|&millis| {
+            pool.search_faster_route(now + Duration::from_millis(millis), active, false, &mut rng);
+            let dialled = Vec::from_iter(pool.links.extract_if(.., |link| link.answer.is_none()));
+            hubs.extend(dialled.iter().map(|link| link.dialer.hub));
+            !dialled.is_empty()
+        }));
+        assert_eq!(times, expected_times);
+        assert_eq!(hubs.len(), if times.is_empty() { 0 } else { 6 });
+    }
 }
 
 #[test]

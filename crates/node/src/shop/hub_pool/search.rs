@@ -1,10 +1,10 @@
-//! Dials further hubs while none with a tunnel reaches a connector. The new tunnels stay for `LINGER`,
-//! in which the failover can choose one.
+//! Dials further hubs while none with a tunnel reaches a connector, or while the active one has a leg
+//! that is too slow for calls. The new tunnels stay for `LINGER`, in which the failover can choose one.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use nestgate_wire::Timestamp;
+use nestgate_wire::{GatewayId, Timestamp};
 use rand::rngs::StdRng;
 
 use super::{HubPool, create_link};
@@ -26,10 +26,19 @@ const MAX_QUIET_BACKOFF: Duration = Duration::from_secs(3600);
 const REJECTION_WAIT: Duration = Duration::from_secs(1);
 /// A connector that has exited restarts within this time, and may then reach only other hubs.
 const RESTART_WAIT: Duration = Duration::from_secs(10);
+/// The search for a faster route starts after this long, in which the standby may turn out to have one.
+const ROUTE_WAIT: Duration = Duration::from_millis(500);
+/// Its longest pause. Where every hub is far from the connector, it never ends.
+const MAX_ROUTE_BACKOFF: Duration = Duration::from_secs(600);
 
 /// The search for a hub that reaches one connector.
 pub(super) struct Search {
     connector: SessionConnector,
+    schedule: DialSchedule,
+}
+
+/// The progress of repeated passes over all hubs.
+pub(super) struct DialSchedule {
     started_at: Timestamp,
     next_dial_at: Timestamp,
     /// The index in the pool's entries of the next hub.
@@ -37,10 +46,22 @@ pub(super) struct Search {
     round_size: usize,
 }
 
+impl DialSchedule {
+    fn new(now: Timestamp, wait: Duration) -> Self {
+        Self {
+            started_at: now,
+            next_dial_at: now + wait,
+            next_index: 0,
+            round_size: FIRST_ROUND_SIZE,
+        }
+    }
+}
+
 impl HubPool {
-    /// When [`search_connectors`](Self::search_connectors) dials its next round.
+    /// When a search dials its next round.
     pub(in crate::shop) fn get_search_time(&self, now: Timestamp) -> Timestamp {
-        let times = self.searches.iter().map(|search| search.next_dial_at);
+        let schedules = self.searches.iter().map(|it| &it.schedule).chain(&self.route_search);
+        let times = schedules.map(|schedule| schedule.next_dial_at);
         times.filter(|&at| at > now).min().unwrap_or(Timestamp::MAX)
     }
 
@@ -67,31 +88,53 @@ impl HubPool {
             }
             // The first traffic for the connector ends the backoff.
             let running = running.filter(|it| it.connector.is_used || !connector.is_used);
-            let mut search = running.unwrap_or(Search {
-                connector,
-                started_at: now,
-                next_dial_at: now + ROUND_INTERVAL,
-                next_index: 0,
-                round_size: FIRST_ROUND_SIZE,
-            });
-            search.connector = connector;
+            let mut schedule =
+                running.map_or(DialSchedule::new(now, ROUND_INTERVAL), |it| it.schedule);
             let waits = states.iter().map(|state| match state {
                 ConnectorState::Exited => RESTART_WAIT,
                 ConnectorState::Rejecting => REJECTION_WAIT,
                 _ => Duration::ZERO,
             });
-            if now >= search.next_dial_at.max(search.started_at + waits.max().unwrap_or_default()) {
-                self.dial_round(now, &mut search, is_quiet, rng);
+            let wait = waits.max().unwrap_or_default();
+            if now >= schedule.next_dial_at.max(schedule.started_at + wait) {
+                let max_pause = match (connector.is_used, is_quiet) {
+                    (true, _) => MAX_USED_BACKOFF,
+                    (false, true) => MAX_QUIET_BACKOFF,
+                    (false, false) => BACKOFF.end,
+                };
+                self.dial_round(now, &mut schedule, max_pause, rng);
             }
-            self.searches.push(search);
+            self.searches.push(Search { connector, schedule });
+        }
+    }
+
+    /// Starts, continues or ends the search for a hub with a faster leg than that of `active`.
+    pub(in crate::shop) fn search_faster_route(
+        &mut self,
+        now: Timestamp,
+        active: Option<GatewayId>,
+        is_quiet: bool,
+        rng: &mut StdRng,
+    ) {
+        // An outage hides the slow route, and must not restart the backoff.
+        let active = active.and_then(|hub| self.find_link(hub)).filter(|link| link.is_healthy());
+        let Some(is_needed) = active.map(|link| link.routes.needs_replacement) else { return };
+        let running = self.route_search.take();
+        if is_needed {
+            let mut schedule = running.unwrap_or(DialSchedule::new(now, ROUTE_WAIT));
+            if now >= schedule.next_dial_at {
+                let max_pause = if is_quiet { MAX_QUIET_BACKOFF } else { MAX_ROUTE_BACKOFF };
+                self.dial_round(now, &mut schedule, max_pause, rng);
+            }
+            self.route_search = Some(schedule);
         }
     }
 
     fn dial_round(
         &mut self,
         now: Timestamp,
-        search: &mut Search,
-        is_quiet: bool,
+        search: &mut DialSchedule,
+        max_pause: Duration,
         rng: &mut StdRng,
     ) {
         let max_link_count = self.links.len() + search.round_size;
@@ -109,11 +152,6 @@ impl HubPool {
             search.next_dial_at = now + ROUND_INTERVAL;
             search.round_size *= ROUND_GROWTH;
         } else {
-            let max_pause = match (search.connector.is_used, is_quiet) {
-                (true, _) => MAX_USED_BACKOFF,
-                (false, true) => MAX_QUIET_BACKOFF,
-                (false, false) => BACKOFF.end,
-            };
             search.next_dial_at = now + (now - search.started_at).clamp(BACKOFF.start, max_pause);
             search.next_index = 0;
             search.round_size = FIRST_ROUND_SIZE;
