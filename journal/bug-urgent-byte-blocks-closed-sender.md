@@ -1,11 +1,11 @@
 # A stream with an urgent byte took no bytes in an outage
 
-An independent model tester found it by reading. It was reproduced only in a unit test.
+Found by independent model testers: `sockets-15`.
 
 ## Symptom and cause
 
 A stream took no byte until the peer had confirmed an urgent mark. In an outage its sender's window stayed closed, and Linux
-discards a closed socket after 5.5 minutes of that.
+discards a closed socket after 5.5 minutes of that. The receiver got about 96 of 400 kB, and a reset.
 
 ## Fix
 
@@ -14,4 +14,4 @@ confirmed. With 16 unconfirmed marks it still blocks, because each is a control 
 
 ## Tests
 
-`writer_beside_idle_streams_or_after_urgent_bytes_continues_in_an_outage`.
+The case, and `writer_beside_idle_streams_or_after_urgent_bytes_continues_in_an_outage`.
