@@ -22,14 +22,24 @@ After a boot, a connector's host forwards nothing outside the tunnel until the s
 members which reach each other through that host would then never form a quorum, so the addresses that the connector dials
 are exempt (`guard-9`).
 
+## The host's own traffic
+
+`guard-8` showed it on a shop with an empty disk and no `prefixes`, from a socket with an uplink's address. No internet route
+leads to a private address, and services usually have one. So until a version is confirmed, a shop's host sends to none by
+an uplink's default route. The cost falls on management over a private uplink, which needs a route of its own.
+
+The guard's copy of the settings was also saved by a process whose reload was then refused (`guard-21`). It is now saved
+after the takeover.
+
 ## What no rule can do
 
-`guard-8` stays open: the host's own traffic, from an address that is no LAN's. Take two hosts with the same files and an
-empty disk, and an application that sends to one address. In one deployment the policy makes that address a service, and
-in the other it is the operator's VPN or the package mirror. Until the policy arrives, the hosts are identical, so both
-must block or both must send. Blocking takes away the only way to repair a shop behind a NAT whose gateway cannot
-connect. `prefixes`, which `init` and `enroll` fill, gives the host the missing fact.
+`guard-20` stays open. Take two shops with the same files and an empty disk, and an application that sends to one public
+address. In run A the policy makes it a service, and LEAK-1 forbids the packet. In run B it is the operator's VPN, a captive
+portal or the package mirror. Until the policy arrives the hosts are identical, so both must block or both must send. Blocking
+takes away the only way to repair a shop behind a NAT whose gateway cannot connect, and stops `nestgate enroll` (SHOP-6).
+On a connector's host every address is private, and blocking would also cut off a store member on that host, which must
+answer first (STORE-3). `prefixes`, which `init` and `enroll` fill, gives the host the missing fact.
 
 ## Tests
 
-`guard-5`, `guard-9`.
+`guard-5`, `guard-8`, `guard-9`, `guard-21`.

@@ -205,7 +205,7 @@ impl EdgeConfig<'_> {
             let inputs = inputs.with_workers(targets.collect::<anyhow::Result<_>>()?);
             supervisor.interception = Some(Interception::new(inputs)?);
         }
-        self.guard.save_copy();
+        supervisor.guard_config = Some(self.guard);
         Ok(workers)
     }
 }

@@ -84,6 +84,8 @@ pub(crate) struct Supervisor<'a> {
     pub(crate) log: EventLog,
     pub(crate) health: Health,
     pub(crate) interception: Option<Interception>,
+    /// It is saved once this process has taken over, so that a refused reload does not change the guard.
+    pub(crate) guard_config: Option<crate::intercept::GuardConfig>,
     reverse_path_filter: ReversePathFilter,
     /// The whole configuration of a shop or a connector, for the rollback of an upgrade.
     pub(crate) role_config: serde_json::Value,
@@ -143,6 +145,7 @@ impl<'a> Supervisor<'a> {
             log,
             health: Health::default(),
             interception: None,
+            guard_config: None,
             reverse_path_filter: ReversePathFilter::default(),
             role_config: serde_json::Value::Null,
             uplinks: None,
@@ -272,6 +275,7 @@ impl<'a> Supervisor<'a> {
             let result = started.map_err(Into::into).and_then(|()| {
                 successor.map_or(Ok(()), Successor::take_over)?;
                 self.admin_socket.is_shared = false;
+                self.guard_config.iter().for_each(|config| config.save_copy());
                 let gate = self.request_gate.clone();
                 self.admin_socket.start_serving(source.clone(), gate, self.sender.clone())?;
                 let GatewayConfig { role, name, .. } = self.config;

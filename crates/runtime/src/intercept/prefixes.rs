@@ -16,6 +16,9 @@ use super::{RuleInputs, TUN_NAME_PREFIX};
 /// No router forwards these, and router advertisements, neighbor discovery and DHCP need them.
 const LINK_SCOPED_PREFIXES: [&str; 4] =
     ["224.0.0.0/24", "255.255.255.255/32", "fe80::/10", "ff02::/16"];
+/// The ranges that no internet route leads to, and that a data centre's services usually have.
+const PRIVATE_PREFIXES: [&str; 5] =
+    ["10.0.0.0/8", "100.64.0.0/10", "172.16.0.0/12", "192.168.0.0/16", "fc00::/7"];
 
 /// The destinations and interfaces that the rules name.
 #[derive(Default)]
@@ -39,6 +42,9 @@ pub(super) struct RulePlan {
     pub(super) foreign_sources: Vec<(String, IpNet)>,
     /// The IPv4 addresses of the uplinks.
     pub(super) uplink_addresses: Vec<IpNet>,
+    /// Until a version is confirmed, the private addresses that only an uplink's default route leads
+    /// to, except those of hubs and DNS servers. Any of them may be a service.
+    pub(super) unclassified_prefixes: Vec<IpNet>,
     /// Like `prefixes`, with only those of the shops. Empty at a shop.
     pub(super) transit_prefixes: Vec<Vec<IpNet>>,
     /// The interfaces that have a route, and are neither an uplink nor the gateway's own.
@@ -208,6 +214,17 @@ impl RuleInputs {
                 && interfaces.is_uplink(route.interface_index)
         });
         plan.uplink_addresses = addresses.map(|route| route.prefix).collect();
+        if self.needs_forwarding_block() {
+            let specific = routes.iter().filter(|route| {
+                route.prefix.prefix_len() > MAX_DEFAULT_PREFIX_LENGTH
+                    && interfaces.is_uplink(route.interface_index)
+            });
+            let known =
+                Vec::from_iter(specific.map(|it| it.prefix).chain(self.iter_control_addresses()));
+            let private = PRIVATE_PREFIXES.map(|it| it.parse().expect("a valid prefix"));
+            plan.unclassified_prefixes =
+                private.into_iter().flat_map(|it| subtract_prefixes(it, &known)).collect();
+        }
         plan.claimed_prefixes =
             list_claimed_prefixes(&plan.contained_prefixes, &interfaces, routes);
         plan

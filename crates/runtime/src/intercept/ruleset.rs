@@ -246,15 +246,21 @@ fn build_containment(plan: &RulePlan) -> Vec<String> {
 }
 
 /// Until a version is confirmed, keeps the host's own applications off the uplinks if they have a LAN
-/// address, as those that use the tunnel must. DNS, DHCP, NTP and accepted connections pass.
+/// address, as those that use the tunnel must, or send to a private one that may be a service's. DNS,
+/// DHCP, NTP and accepted connections pass.
 fn build_host_block(inputs: &RuleInputs, plan: &RulePlan) -> Vec<String> {
     let uplinks = format_names(&plan.uplink_names).filter(|_| inputs.needs_forwarding_block());
-    let build_rules = |uplinks| {
+    let match_destination = |family @ Family { header, .. }: &Family| {
+        Some(format!("{header} daddr {}", family.format_prefixes(&plan.unclassified_prefixes)?))
+    };
+    let mut addresses = vec!["fib saddr . oif type != local".to_owned()];
+    addresses.extend(FAMILIES.iter().filter_map(match_destination));
+    let build_rules = |(uplinks, addresses)| {
         ["tcp flags & (syn | ack) == syn tcp dport != { 53, 853 }", "udp dport != { 53, 67, 123, 547 }"].map(|packets| {
-            format!("oifname {uplinks} meta mark & {BYPASS_MASK} != {BYPASS_MARK} {packets} fib saddr . oif type != local {REJECT}")
+            format!("oifname {uplinks} meta mark & {BYPASS_MASK} != {BYPASS_MARK} {packets} {addresses} {REJECT}")
         })
     };
-    uplinks.iter().flat_map(build_rules).collect()
+    addresses.iter().filter_map(|it| uplinks.as_ref().zip(Some(it))).flat_map(build_rules).collect()
 }
 
 /// Drops tunnel traffic whose source a shop does not route to its input interface. A refusal would
