@@ -1,25 +1,45 @@
 # What is trusted again after several disks are lost
 
-A model found these by reading the code. All four are open. In each, the machines that run have exactly the state of
-another run, in which a promise requires the opposite decision.
+A model found four cases by reading the code, and first argued that none had a fix. A second model checked the arguments.
+[`trust-1`](bug-returning-member-discards-confirmed-push.md) and [`trust-4`](bug-merge-loses-unsigned-enrollment.md) have
+their own entries.
 
-| case | what happens | the run that looks the same |
+## A removed hub confirmed an old version (`trust-2`, `trust-8`)
+
+A shop with an old disk [starts without the store](start-without-the-store.md) once every hub of its policy has answered. A
+newer version had reached it through a hub that only its configuration lists, so none of those hubs knew of it.
+
+| the newer version | fix | case |
 | --- | --- | --- |
-| `trust-1` | A member on a rolled-back snapshot and a lagging one form a quorum, and lose a push. | No push took place, and the third member never returns after a power failure. The two must serve ([details](bug-restart-leaves-two-voters.md)). |
-| `trust-2` | A shop with an old disk takes an old version from a removed hub that has lost the store. | That version is current, the store is down, and the other hub of the shop's first list was retired. The shop must start. |
-| `trust-3` | A hub with an empty disk accepts the retired key in a rolled-back store. | The key was never rotated, and the hub is new. |
-| `trust-4` | Gateways with empty disks admit a replaced device's key after a restore. | The token was stolen, not used, and replaced. A stolen hub then presents an enrollment with it, which must not revoke the shop. |
+| keeps one of the old hubs | The shop dials the kept hubs, and acknowledges only once an old hub has fetched the version from it. | `trust-8` |
+| keeps none, which needs `--force` | Connectors leave removed hubs. While no hub reaches a connector, the shop waits for every hub of its configuration too. | `trust-2` |
 
-## What narrows them
+Waiting for those hubs always would let one retired hub end all starts without the store, against POL-4 (`trust-9`).
 
-A third party with a later state ends each: any operator, hub or connector with a copy blocks the store in `trust-1` and
-`trust-3`, any later hub answers in `trust-2`, and any command after the enrollment keeps the revocation in `trust-4`.
+The costs: a version stays unacknowledged while all hubs that it keeps are dead. A shop with a retired hub in its configuration
+does not start while the store and all connectors are down, when it could carry only local and guests' traffic.
 
-## Options that were examined
+`trust-7` stays open. The first rule also lapses if the shop restarts before its acknowledgement, as its disk then has only
+the newer version.
 
-| option | why not |
-| --- | --- |
-| without a quorum, wait for all members | one lost host would stop the store after a power failure; with a timeout, the case only needs a longer delay |
-| wait for every hub of the shop's first list | one retired hub would end starts without the store for good |
-| write the rotated key into the configuration | the units mount it read-only, and a lost disk loses it too |
-| take the revocations of unsigned enrollments from a hub | a stolen hub and a replaced token could revoke any such shop |
+| run | hub-1 and the connector | hub-2, of the shop's configuration | promise |
+| --- | --- | --- | --- |
+| A | have version 2, which is current; the store is down | retired | POL-4: the shop must start |
+| B | have version 2, and are cut off from the store | has replaced hub-1 in version 3, which the shop has acknowledged; now down | POL-1: it must not |
+
+With the disk of version 2, everything that the shop reaches is equal in both runs. So only withholding the acknowledgement
+in B could help. But until hub-1 returns, B equals a run in which hub-1 is destroyed. There, no version could ever be
+acknowledged again, and every staged push would roll back (POL-11).
+
+## A retired key in a rolled-back store (`trust-3`, open)
+
+| run | the store | the hub | promise |
+| --- | --- | --- | --- |
+| A | has a version by the first key, which was never rotated | is new, with an empty disk | FAIL-1, PKG-5: it must start |
+| B | was rolled back to before a rotation, and has a thief's version by the first key | has lost its disk | it should not |
+
+A rotation changes no gateway's files (TRUST-6), so the hub and the store are equal in both runs. Asking a peer first does
+not help: the hub knows its peers only from that policy, so the thief lists its own, and in A the first hub has none. TRUST-6
+exempts a lost state directory for this reason. Any hub, connector or operator that has its disk blocks such a store, and
+every shop with its disk refuses the version. Writing the new key beside the configuration was rejected, because the units
+mount that directory read-only and a lost disk loses it too.

@@ -42,6 +42,7 @@ disk while it does not reach that hub. The manual says to stop a hub when it is 
 Later, a shop stopped acknowledging a version while only hubs that it does not list hold it
 (`version_is_acknowledged_only_once_a_listed_hub_has_it`). A listed hub fetches the version from the shop, so that costs
 a few round trips. A violation now also needs that listed hub to be one that P lacks, because a version above P has added it.
+[Two further rules](bug-trust-after-several-lost-disks.md) narrow that again.
 
 ## Options
 

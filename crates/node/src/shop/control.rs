@@ -381,7 +381,8 @@ impl Shop {
             self.policy.get_newest_policy().filter(|_| self.policy.get_policy().is_none());
         let expected =
             unconfirmed.into_iter().flat_map(|it| iter_preferred_connectors(self.id, it));
-        for watched in self.services.iter_watched().chain(expected) {
+        let polled = self.iter_polled_connectors(now);
+        for watched in self.services.iter_watched().chain(expected).chain(polled) {
             if connectors.iter().all(|known| known.0 != watched) {
                 connectors.push((watched, None));
             }

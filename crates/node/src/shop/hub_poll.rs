@@ -5,11 +5,16 @@
 //! handed out. If every hub of the shop's newest policy has answered this run, and none has a newer
 //! version, that policy is therefore at least every acknowledged one. One missing hub may be the
 //! only one with a newer version. `journal/start-without-the-store.md` has the argument.
+//!
+//! A hub that only the configuration lists can have handed out a version too. So that a listed hub
+//! knows of that version, the shop holds back its acknowledgement. If the version has removed every
+//! listed hub, the connectors have left those, and the shop waits for the unlisted hub instead.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_policy::HubEntry;
+use nestgate_policy::{HubEntry, Policy};
 use nestgate_wire::{GatewayId, PolicyVersion, Timestamp};
 
 use super::Shop;
@@ -31,6 +36,8 @@ pub(super) struct HubPoll {
     /// The version whose hubs the pool has been given.
     listed_version: PolicyVersion,
     has_warned: bool,
+    /// The last policy that was acknowledged, or that the disk had at the start.
+    previous_policy: Option<Arc<Policy>>,
 }
 
 impl HubPoll {
@@ -40,38 +47,78 @@ impl HubPoll {
         *known = version.max(*known);
     }
 
-    /// Whether the hub `id` may hold a version above `version`. An unlisted hub that has not
-    /// answered in time is taken to be stopped.
+    /// Whether a hub is known to hold `version`, but none that `policy` lists.
+    fn has_only_unlisted_holders(&self, version: PolicyVersion, policy: &Policy) -> bool {
+        let mut holders = self.versions.iter().filter(|(_, it)| **it >= version).peekable();
+        holders.peek().is_some()
+            && holders.all(|(id, _)| policy.hubs().iter().all(|hub| hub.key.derive_id() != *id))
+    }
+
+    /// The hubs that `policy` keeps from the previous one, while only other hubs hold `policy`.
+    fn list_uninformed_hubs<'a>(&self, policy: &'a Policy) -> Vec<&'a HubEntry> {
+        let Some(previous) = self.previous_policy.as_ref().filter(|previous| {
+            previous.version() < policy.version()
+                && self.has_only_unlisted_holders(policy.version(), previous)
+        }) else {
+            return Vec::new();
+        };
+        let is_kept = |hub: &&HubEntry| previous.hubs().iter().any(|it| it.key == hub.key);
+        policy.hubs().iter().filter(is_kept).collect()
+    }
+
+    /// Whether the hub `id` may hold a version above `version`. Unless `is_required`, a hub that has
+    /// not answered in time is taken to be stopped.
     fn may_be_ahead(
         &self,
         now: Timestamp,
         id: GatewayId,
-        is_listed: bool,
+        is_required: bool,
         version: PolicyVersion,
     ) -> bool {
         match self.versions.get(&id) {
             Some(&newest) => newest > version,
-            None => is_listed || self.starts_at.is_none_or(|at| now < at + UNLISTED_HUB_TIMEOUT),
+            None => is_required || self.starts_at.is_none_or(|at| now < at + UNLISTED_HUB_TIMEOUT),
         }
     }
 }
 
 impl Shop {
-    /// Whether only hubs that the newest policy does not list are known to hold it. A later run would
-    /// not wait for those, so the shop must not acknowledge it yet.
+    /// Whether the newest policy, or the previous one, lists none of the hubs that are known to hold the
+    /// newest. A later run would not wait for those, so the shop must not acknowledge it yet.
     pub(super) fn is_version_from_removed_hub(&self) -> bool {
         let Some(policy) = self.policy.get_newest_policy() else { return false };
-        if self.policy.get_acknowledged_version() >= Some(policy.version()) {
-            return false;
+        self.policy.get_acknowledged_version() < Some(policy.version())
+            && (self.hub_poll.has_only_unlisted_holders(policy.version(), policy)
+                || !self.hub_poll.list_uninformed_hubs(policy).is_empty())
+    }
+
+    /// The connectors whose states the poll needs.
+    pub(super) fn iter_polled_connectors(&self, now: Timestamp) -> impl Iterator<Item = GatewayId> {
+        let is_polling =
+            self.hub_poll.starts_at.is_some_and(|at| now >= at) && !self.policy.is_confirmed();
+        let policy = self.policy.get_newest_policy().filter(|_| is_polling);
+        policy.into_iter().flat_map(|it| it.connectors()).map(|entry| entry.key.derive_id())
+    }
+
+    /// Dials the hubs of the previous policy, which fetch the newest one, until one of them holds it.
+    fn inform_previous_hubs(&mut self, now: Timestamp) {
+        let Some(policy) = self.policy.get_newest_policy() else { return };
+        let poll = &mut self.hub_poll;
+        if self.policy.get_acknowledged_version() >= Some(policy.version())
+            || poll.previous_policy.is_none()
+        {
+            poll.previous_policy = Some(Arc::clone(policy));
         }
-        let versions = self.hub_poll.versions.iter();
-        let mut holders = versions.filter(|(_, version)| **version >= policy.version()).peekable();
-        holders.peek().is_some()
-            && holders.all(|(id, _)| policy.hubs().iter().all(|hub| hub.key.derive_id() != *id))
+        for hub in poll.list_uninformed_hubs(policy) {
+            self.hubs.keep_link(now, hub, &mut self.rng);
+        }
     }
 
     /// Dials the hubs that may hold a newer version, and confirms the newest policy once none may.
     pub(super) fn poll_hubs(&mut self, now: Timestamp) {
+        self.inform_previous_hubs(now);
+        let is_reachable = |id| self.hubs.iter_reports(id).any(|it| it.state.is_reachable());
+        let has_connector = self.iter_polled_connectors(now).any(is_reachable);
         let poll = &mut self.hub_poll;
         let is_due = |at: &Timestamp| now >= *at && !self.policy.is_confirmed();
         let Some(started_at) = poll.starts_at.filter(is_due) else { return };
@@ -82,8 +129,12 @@ impl Shop {
             self.hubs.set_policy_hubs(policy.hubs());
         }
         let is_listed = |hub: &HubEntry| policy.hubs().iter().any(|listed| listed.key == hub.key);
+        // A connector leaves the hubs that a newer version has removed.
+        let may_be_removed = !has_connector && !policy.connectors().is_empty();
         let awaited: Vec<_> = (self.hubs.iter_entries())
-            .filter(|(id, hub)| poll.may_be_ahead(now, *id, is_listed(hub), version))
+            .filter(|(id, hub)| {
+                poll.may_be_ahead(now, *id, may_be_removed || is_listed(hub), version)
+            })
             .cloned()
             .collect();
         if awaited.is_empty() && poll.versions.values().all(|newest| *newest <= version) {
