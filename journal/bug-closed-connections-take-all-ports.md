@@ -16,7 +16,7 @@ had shares.
 TCP ports have the same shares, per server address and port. A connection that the gateway has closed first counts for 60 s
 more, unless `net.ipv4.tcp_tw_reuse` lets the kernel reuse its port.
 
-An explicit `bind` would let the gateway reuse such a port. That was rejected on paper: it needs TCP timestamps at the server,
+An explicit `bind` would let the gateway reuse such a port. That was built too, passed the case, and was removed: it needs TCP timestamps at the server,
 and the host's other programs could not connect from any port that it has bound.
 
 ## Cost
