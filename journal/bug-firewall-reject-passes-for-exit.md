@@ -41,11 +41,16 @@ before it is replaced, shops learn of the exit only from the restart or after 30
 `pool-5` has one connector. `pool-8` has two, and `pool-3` also has hubs without a TCP listener. `connectors-5` shows that a
 kill is still recognized.
 
-## Two regressions
+## Three regressions
 
 A hub that had lost the connection to a reset kept waiting for its FIN, and never reported the exit (`reopen-4`, found by
 an independent model tester). A tunnel that works after the loss shows that the fault concerned only TCP, so the errors and
 the silence then decide again.
+
+That rule let a `reject` pass for an exit again if it paused for a second, because the tunnel then worked without a liveness
+connection (`sockets-14`, found by an independent model tester). The tunnel must now have worked for 15 s, in which a connector
+replaces its connection. So that an exit in that time is still reported, the connector probes the connection when a tunnel
+recovers.
 
 The FIN of a connector that was killed during a partition arrived only at its next retransmission: 10.7 s after a partition
 of 16 s (`pool-10`). The socket now sets `TCP_RTO_MAX_MS` to 1 s, and the case measures 2.2 s. That option alone would make

@@ -175,6 +175,10 @@ impl Hub {
             (true, true) => ConnectorState::Draining,
             _ => path.map_or(ConnectorState::Silent, |path| leg.state.exit.get_state(now, path)),
         };
+        if let Some(path) = path.filter(|_| leg.state.state.is_reachable() != state.is_reachable())
+        {
+            leg.state.exit.record_change(now, path);
+        }
         if std::mem::replace(&mut leg.state.state, state) != state {
             tracing::info!(connector = leg.name, ?state, "connector state changed");
             let key = leg.key;

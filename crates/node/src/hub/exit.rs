@@ -15,6 +15,9 @@ use crate::message::{ConnectorState, Message};
 
 /// A running connector pings a failed path three times within this.
 const CONFIRMATION_TIME: Duration = Duration::from_millis(750);
+/// A connector whose tunnel has recovered finds within this time that its liveness connection is lost,
+/// and opens another. That covers one keepalive interval and a dial.
+const REDIAL_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(super) struct ExitDetector {
@@ -25,11 +28,29 @@ pub(super) struct ExitDetector {
     liveness: Liveness,
     /// When `liveness` became [`Liveness::Lost`].
     lost_at: Timestamp,
+    /// Since when the tunnel has worked, or when its latest working period began.
+    recovered_at: Timestamp,
 }
 
 impl ExitDetector {
     pub(super) fn record_error(&mut self, now: Timestamp, path: &Path) {
         self.rejected_at = self.get_rejection_time(path).or(Some(now));
+    }
+
+    /// Records that the connector's `path` has begun or ceased to work.
+    pub(super) fn record_change(&mut self, now: Timestamp, path: &Path) {
+        if path.is_up() {
+            self.recovered_at = now;
+        } else if self.is_tcp_blocked(path.get_progress_time()) {
+            self.liveness = Liveness::Unknown;
+        }
+    }
+
+    /// Whether the tunnel, which has last worked at `progress_at`, has outlived the liveness connection
+    /// for so long that only TCP can be blocked.
+    fn is_tcp_blocked(&self, progress_at: Option<Timestamp>) -> bool {
+        self.liveness == Liveness::Lost
+            && progress_at > Some(self.lost_at.max(self.recovered_at + REDIAL_TIME))
     }
 
     /// The state of a connector whose `path` has failed.
@@ -41,7 +62,7 @@ impl ExitDetector {
             path.get_receive_time().unwrap_or_default().max(self.alive_at).max(rejected_at);
         let can_have_exited = match self.liveness {
             // The fault that has ended the connection may be the one that causes the errors.
-            Liveness::Lost if path.get_progress_time() <= Some(self.lost_at) => false,
+            Liveness::Lost if !self.is_tcp_blocked(path.get_progress_time()) => false,
             // Once the connector has outlived the first error, a later pause is no exit either.
             Liveness::Unknown | Liveness::Lost => received_at - rejected_at < CONFIRMATION_TIME,
             Liveness::Running => false,
@@ -97,5 +118,22 @@ impl Hub {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_lasting_tunnel_shows_that_tcp_alone_is_blocked() {
+        let make_time = |seconds| Timestamp::ZERO + Duration::from_secs(seconds);
+        let is_blocked = |recovered_s, progress_s| {
+            let (lost_at, recovered_at) = (make_time(100), make_time(recovered_s));
+            ExitDetector { liveness: Liveness::Lost, lost_at, recovered_at, ..Default::default() }
+                .is_tcp_blocked(Some(make_time(progress_s)))
+        };
+        assert_eq!([is_blocked(0, 99), is_blocked(0, 101)], [false, true]);
+        assert_eq!([is_blocked(125, 127), is_blocked(125, 141)], [false, true]);
     }
 }

@@ -42,6 +42,8 @@ enum State {
 struct HubConnection {
     state: State,
     retry_interval: Duration,
+    /// Whether the tunnels to the hub have failed since the connection was last probed.
+    has_missed_packets: bool,
 }
 
 pub(super) struct LivenessDialer {
@@ -63,13 +65,24 @@ impl LivenessDialer {
             let Some(address) = address.filter(|address| !address.is_loopback()) else {
                 // The hub may return as a new process, which needs a connection at once.
                 self.hubs.retain(|id, it| *id != hub || !matches!(it.state, State::Waiting { .. }));
+                self.hubs.entry(hub).and_modify(|it| it.has_missed_packets = true);
                 continue;
             };
-            let HubConnection { state, mut retry_interval } =
+            let HubConnection { state, mut retry_interval, has_missed_packets } =
                 self.hubs.remove(&hub).unwrap_or(HubConnection {
                     state: State::Waiting { retry_at: now },
                     retry_interval: RETRY_INTERVALS[0],
+                    has_missed_packets: false,
                 });
+            // The hub may have lost its end meanwhile, and reports no exit until it has another.
+            if let State::Open(socket) = &state {
+                let probe = LIVENESS_KEEPALIVE.with_time(Duration::from_secs(1));
+                _ = socket.set_tcp_keepalive(if has_missed_packets {
+                    &probe
+                } else {
+                    &LIVENESS_KEEPALIVE
+                });
+            }
             let result = match state {
                 State::Dialing(dial) if dial.is_finished() => {
                     let result = dial.join().unwrap_or(Err(ErrorKind::Other.into()));
@@ -90,7 +103,8 @@ impl LivenessDialer {
                 retry_interval = (retry_interval * 2).min(RETRY_INTERVALS[1]);
                 State::Waiting { retry_at }
             });
-            self.hubs.insert(hub, HubConnection { state, retry_interval });
+            self.hubs
+                .insert(hub, HubConnection { state, retry_interval, has_missed_packets: false });
         }
     }
 
