@@ -1,6 +1,6 @@
 # A push gave the routes back to a frozen connector
 
-Found by an independent model tester: `sockets-3`.
+Found by an independent model tester: `sockets-3`, `sockets-16`.
 
 ## Symptom
 
@@ -19,9 +19,9 @@ keeps the report of a removed one, and hands its reports over in an upgrade.
 
 ## What remains
 
-A connector that starts after the removal does not know the frozen one, and neither do the hubs. End a frozen process when
+A connector that starts after the removal, or after a restart of all hubs, does not know the frozen one, and neither do the hubs. End a frozen process when
 you remove it. After nine freezes in turn without a moment in which all run, the metrics reach 1 and tie.
 
 ## Tests
 
-The case.
+The cases.

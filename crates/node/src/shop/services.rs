@@ -62,16 +62,21 @@ impl ServiceConnectors {
         self.avoid_full_connector(now, working)
     }
 
-    /// Replaces the current connector if no hub reaches it, and one of `links` reaches another.
+    /// Replaces the current connector if no hub reaches it, and one of `links` reaches another. One that
+    /// drains is the last resort, because it serves the flows that have no alternative.
     fn select_remote_connector(&mut self, links: &[HubLink]) {
-        let is_up = |&index: &usize| {
+        let has_state = |index: usize, state| {
             let healthy = links.iter().filter(|link| link.is_healthy());
             let mut reports =
                 healthy.filter_map(|link| link.find_report(self.connectors.get(index)?.0));
-            reports.any(|report| report.state == ConnectorState::Up)
+            reports.any(|report| report.state == state)
         };
-        let mut indexes = std::iter::once(self.current).chain(0..self.connectors.len());
-        self.current = indexes.find(is_up).unwrap_or(self.current);
+        let find_index = |state| {
+            let mut indexes = std::iter::once(self.current).chain(0..self.connectors.len());
+            indexes.find(|&index| has_state(index, state))
+        };
+        let index = find_index(ConnectorState::Up).or_else(|| find_index(ConnectorState::Draining));
+        self.current = index.unwrap_or(self.current);
     }
 
     fn avoid_full_connector(&mut self, now: Timestamp, working: &[usize]) -> Option<usize> {

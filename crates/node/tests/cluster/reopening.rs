@@ -127,6 +127,21 @@ fn last_working_connector_of_a_pool_serves_a_connection_in_its_drain() {
 }
 
 #[test]
+fn shop_returns_to_a_draining_connector_when_the_other_exits() {
+    let ([first, next], mut network) = (find_connector_order(), Network::new());
+    network.link_bytes_per_s = 1e5;
+    network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:1", POOL_SERVER).unwrap();
+    network.run_for(1.0);
+    start_drain(&mut network, first, 60);
+    network.run_for(2.0);
+    network.exited_connector = Some(next);
+    network.run_for(3.0);
+    network.open_flow(SHOP, Transport::Tcp, "10.0.3.9:2", POOL_SERVER).unwrap();
+    network.run_for(3.0);
+    assert_eq!(network.sum_flows(first, |_| 1), 2);
+}
+
+#[test]
 fn only_connector_of_a_service_accepts_flows_that_have_time_to_finish() {
     let mut network = Network::new();
     network.link_bytes_per_s = 1e5;

@@ -363,6 +363,21 @@ fn backoff_for_one_connector_does_not_delay_the_search_for_another() {
 }
 
 #[test]
+fn search_for_a_connector_with_traffic_pauses_at_most_ten_seconds() {
+    let mut fixture = Fixture::new();
+    (0..2).for_each(|hub| fixture.get_answer(hub).connectors[0].state = ConnectorState::Silent);
+    let Fixture { now, mut pool, mut rng, .. } = fixture;
+    pool.set_policy_hubs(&(1..=4).map(make_hub_entry).collect::<Vec<_>>());
+    let seconds = (0..300).filter(|&seconds| {
+        let now = now + Duration::from_secs(seconds);
+        pool.search_connectors(now, &[USED_CONNECTOR], false, &mut rng);
+        pool.links.extract_if(.., |link| link.answer.is_none()).count() > 0
+    });
+    let pauses = Vec::from_iter(seconds).windows(2).map(|pair| pair[1] - pair[0]).max();
+    assert_eq!(pauses, Some(10));
+}
+
+#[test]
 fn further_hubs_are_dialled_only_while_all_find_a_connector_silent() {
     use ConnectorState::{Exited, Rejecting, Silent, Up};
     for (states, expected_times) in [
