@@ -127,13 +127,18 @@ impl FlowKey {
             // The shop is pending or revoked. A service's prefix can cover it, but does not lead to it.
             return None;
         }
-        // The ranges can include a service's addresses. The connector knows which it is.
-        authorize(Remote::Service).or_else(|| {
+        let authorize_between_shops = || {
             let is_in_ranges = shop.shop_ranges.iter().any(|range| range.contains(&address));
-            let decision = is_in_ranges.then(|| authorize(Remote::Shop(None)))??;
-            let group_hash = self.opener_group.filter(|_| !flow.opened_by_shop);
-            Some(group_hash.map_or(decision, |it| policy.apply_opener_group(it, &flow, decision)))
-        })
+            is_in_ranges.then(|| authorize(Remote::Shop(None)))?
+        };
+        // The ranges and a service's prefixes can overlap. The connector knows which end it is, and
+        // sets `opener_group` for a shop.
+        match self.opener_group.filter(|_| !flow.opened_by_shop) {
+            Some(group_hash) => authorize_between_shops()
+                .map(|decision| policy.apply_opener_group(group_hash, &flow, decision))
+                .or_else(|| authorize(Remote::Service)),
+            None => authorize(Remote::Service).or_else(authorize_between_shops),
+        }
     }
 
     /// The flow's profile, if [`decide`](Self::decide) allows it through `connector`.

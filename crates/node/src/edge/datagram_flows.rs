@@ -46,7 +46,7 @@ impl<State> SessionTable<State> {
                 self.refresh_denied_flow(now, shop, &headers, is_from_shop);
                 return None;
             };
-            key = FlowKey { opener_group, ..packet.key };
+            key = FlowKey { opener_group: opener_group.or(packet.key.opener_group), ..packet.key };
             if !is_local && !self.decide_flow(index, &key, false)?.realtime {
                 key = self.find_realtime_key(index, FlowKey { dscp, ..key }).unwrap_or(key);
             }

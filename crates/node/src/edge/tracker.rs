@@ -39,6 +39,9 @@ pub(super) struct TrackedFlow {
     /// See [`FlowKey::is_class_reversed`].
     #[serde(default)]
     pub(super) is_class_reversed: bool,
+    /// See [`FlowKey::opener_group`].
+    #[serde(default)]
+    pub(super) opener_group: Option<u64>,
     /// Whether a datagram flow carries it, or has carried its latest datagram.
     #[serde(default)]
     pub(super) is_proxied: bool,
@@ -78,6 +81,7 @@ impl TrackedFlow {
             opened_by_shop: is_from_shop != key.is_reply,
             dscp: key.dscp,
             is_class_reversed: key.is_class_reversed,
+            opener_group: key.opener_group,
             is_proxied: false,
             refuses_routed_until: Timestamp::ZERO,
             peer,
@@ -88,7 +92,9 @@ impl TrackedFlow {
     /// The key of a packet of this flow that has the protocol and the addresses of `key`.
     pub(super) fn build_key(&self, key: FlowKey, is_from_shop: bool) -> FlowKey {
         let Self { opened_by_shop, dscp, is_class_reversed, .. } = *self;
-        FlowKey { dscp, is_reply: opened_by_shop != is_from_shop, is_class_reversed, ..key }
+        let (is_reply, opener_group) =
+            (opened_by_shop != is_from_shop, key.opener_group.or(self.opener_group));
+        FlowKey { dscp, is_reply, is_class_reversed, opener_group, ..key }
     }
 }
 
