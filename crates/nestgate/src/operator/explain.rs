@@ -63,6 +63,7 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let source = arguments.from.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
     let is_portless = source.port() == 0 && arguments.to.port() == 0;
     ensure!(has_ports || is_portless, "{} has no ports", arguments.protocol);
+    let find_listed = |address| inventory.shops.iter().find(|shop| has_address(shop, address));
     let find_owner = |address| {
         let mut shops = inventory.shops.iter().filter(|shop| shop.identity != Identity::Revoked);
         shops.find(|shop| has_address(shop, address))
@@ -71,6 +72,7 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         Some(name) => &inventory.shops[inventory.find_index(name)?],
         None => find_owner(source)
             .or_else(|| find_owner(arguments.to))
+            .or_else(|| find_listed(source).or_else(|| find_listed(arguments.to)))
             .context("no shop's prefixes contain --from or --to; pass --shop")?,
     };
     let stable = Arc::new(policy);
@@ -87,11 +89,24 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         "policy:  {origin}\nshop:    {} (group {})\nflow:    {} to {}, opened by {opener}",
         shop.name, shop.group, arguments.protocol, arguments.to
     ))?;
-    let other_shop = find_owner(service_address);
-    if other_shop.is_some_and(|other| other.name == shop.name) {
-        return explain_local_flow(&policy, shop, protocol, source, arguments.to);
+    if shop.identity == Identity::Revoked {
+        return print_line("denied:  the shop is revoked").map(|()| ExitCode::FAILURE);
     }
-    if let Some(revoked) = inventory.shops.iter().find(|it| has_address(it, service_address))
+    let other_shop = find_owner(service_address);
+    let check_enrollment = |status| match status == ExitCode::SUCCESS {
+        true => report_pending_shop([shop].into_iter().chain(other_shop)),
+        false => Ok(status),
+    };
+    if other_shop.is_some_and(|other| other.name == shop.name) {
+        return check_enrollment(explain_local_flow(
+            &policy,
+            shop,
+            protocol,
+            source,
+            arguments.to,
+        )?);
+    }
+    if let Some(revoked) = find_listed(service_address)
         && other_shop.is_none()
     {
         print_line(format_args!("denied:  the other shop, {}, is revoked", revoked.name))?;
@@ -99,7 +114,8 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     }
     let is_outside = policy.classify(&shop.group, &flow) == Err(Denial::NoService);
     if policy.has_breakout() && is_outside && opened_by_shop && other_shop.is_none() {
-        return explain_breakout_flow(&policy, shop, arguments.protocol, source.ip(), arguments.to);
+        return explain_breakout_flow(&policy, shop, arguments.protocol, source.ip(), arguments.to)
+            .and_then(check_enrollment);
     }
     let (decision, description) = match describe_decision(&stable, shop, other_shop, &flow) {
         Ok(result) => result,
@@ -108,12 +124,7 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         }
     };
     print_line(description)?;
-    let mut shops = [shop].into_iter().chain(other_shop);
-    if let Some(pending) = shops.find(|shop| shop.identity == Identity::Pending) {
-        let name = &pending.name;
-        print_line(format_args!(
-            "denied:  {name} is pending; the lines above apply once it has enrolled"
-        ))?;
+    if check_enrollment(ExitCode::SUCCESS)? == ExitCode::FAILURE {
         return Ok(ExitCode::FAILURE);
     }
     let token = arguments.token_file.as_deref().map(read_token).transpose()?;
@@ -126,6 +137,20 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let is_exempt = nestgate_node::is_budget_exempt(arguments.protocol, arguments.to.port());
     print_line(describe_uplinks(&snapshot, &policy, shop, &decision, is_striped, is_exempt)?)?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Prints a denial and returns status 1 if one of the `shops` of an allowed flow has not enrolled.
+fn report_pending_shop<'a>(
+    mut shops: impl Iterator<Item = &'a InventoryShop>,
+) -> anyhow::Result<ExitCode> {
+    let Some(InventoryShop { name, .. }) = shops.find(|shop| shop.identity == Identity::Pending)
+    else {
+        return Ok(ExitCode::SUCCESS);
+    };
+    print_line(format_args!(
+        "denied:  {name} is pending; the lines above apply once it has enrolled"
+    ))?;
+    Ok(ExitCode::FAILURE)
 }
 
 /// Prints the decision about a flow from `shop` to an address outside the services and the shops.
@@ -226,9 +251,6 @@ fn authorize_flow(
     other_shop: Option<&InventoryShop>,
     flow: &FlowDescriptor,
 ) -> Result<Decision, String> {
-    if shop.identity == Identity::Revoked {
-        return Err("the shop is revoked".to_owned());
-    }
     let remote = other_shop.map_or(Remote::Service, |other| Remote::Shop(Some(get_lan(other))));
     policy.authorize(get_lan(shop), remote, flow).map_err(|denial| match denial {
         Denial::NonLocalAddress => {
@@ -288,10 +310,12 @@ fn describe_decision(
     flow: &FlowDescriptor,
 ) -> Result<(Decision, String), String> {
     let policy = select_policy(stable, shop);
-    let decision @ Decision { class, service, realtime, rule, access_rule, .. } =
+    let decision @ Decision { class, service, realtime, access_rule, .. } =
         authorize_flow(policy, shop, other_shop, flow)?;
     let connectors = policy.services()[service].connectors.join(", ");
     let mut service = format!("service: {}", policy.services()[service].name);
+    let mut transport_mode = describe_transport_mode(flow, &decision).to_owned();
+    let mut other_hop = String::new();
     if let Some(other) = other_shop {
         let inbound = FlowDescriptor {
             shop_address: flow.service_address,
@@ -300,9 +324,23 @@ fn describe_decision(
             ..*flow
         };
         let policy = select_policy(stable, other);
-        authorize_flow(policy, other, Some(shop), &inbound)
-            .and_then(|decision| describe_links(policy, &other.group, decision.class))
-            .map_err(|cause| format!("at {}: {cause}", other.name))?;
+        let name_shop = |cause| format!("at {}: {cause}", other.name);
+        let hop = authorize_flow(policy, other, Some(shop), &inbound).map_err(name_shop)?;
+        let links = describe_links(policy, &other.group, hop.class).map_err(name_shop)?;
+        // While a version is staged, the two shops can have different texts.
+        if (hop.class, hop.realtime) != (class, realtime) {
+            let text = if policy.get_stable().is_some() { "candidate" } else { "stable text" };
+            other_hop = format!(
+                "\nother:   {} has the {text}, so its hop differs\n         class {}; links {links}",
+                other.name,
+                describe_class(policy, &hop)
+            );
+        }
+        if hop.realtime != realtime {
+            let name = if realtime { &shop.name } else { &other.name };
+            transport_mode =
+                format!("no real-time age limit for the whole way, only on the hop of {name}");
+        }
         service = format!("peer:    the shop {}", other.name);
     }
     let mut access = String::new();
@@ -312,21 +350,33 @@ fn describe_decision(
             describe_access_rule(policy, shop, flow.shop_address.ip(), access_rule)
         );
     }
-    let reason = match rule {
-        Some(index) => describe_match(index, &policy.document().rules[index].name),
-        None => "no rule matches, so `default_class` applies".to_owned(),
-    };
-    let transport_mode = match Protocol(flow.protocol) {
-        _ if is_striped(flow, class) => "a reliable stream, striped over the working links",
-        Protocol::TCP => "a reliable stream on the best working link",
-        _ if realtime => "ordered datagrams, dropped at 150 ms, on the best link fast enough",
-        _ => "IP packets or datagrams with no real-time age limit, on one link",
-    };
     let description = format!(
-        "{service} (connectors {connectors}){access}\nclass:   {class}: {reason}\nlinks:   {}\npath:    {transport_mode}",
+        "{service} (connectors {connectors}){access}\nclass:   {}\nlinks:   {}\npath:    {transport_mode}{other_hop}",
+        describe_class(policy, &decision),
         describe_links(policy, &shop.group, class)?
     );
     Ok((decision, description))
+}
+
+fn describe_class(policy: &Policy, decision: &Decision) -> String {
+    let reason = match decision.rule {
+        Some(index) => describe_match(index, &policy.document().rules[index].name),
+        None => "no rule matches, so `default_class` applies".to_owned(),
+    };
+    format!("{}: {reason}", decision.class)
+}
+
+fn describe_transport_mode(flow: &FlowDescriptor, decision: &Decision) -> &'static str {
+    match Protocol(flow.protocol) {
+        _ if is_striped(flow, decision.class) => {
+            "a reliable stream, striped over the working links"
+        }
+        Protocol::TCP => "a reliable stream on the best working link",
+        _ if decision.realtime => {
+            "ordered datagrams, dropped at 150 ms, on the best link fast enough"
+        }
+        _ => "IP packets or datagrams with no real-time age limit, on one link",
+    }
 }
 
 fn describe_links(policy: &Policy, group: &str, class: Class) -> Result<String, String> {
