@@ -217,9 +217,10 @@ impl Relay for HubRelay<'_> {
         let send_request = |hub: &HubAddress, token: Option<&str>| {
             (hub.clone(), relay_diagnostic(hub, token, id, request))
         };
-        let results = match self.hub.take() {
-            Some(hub) => vec![send_request(&hub, self.sampler.token.as_deref())],
-            None => self.sampler.query_hubs(send_request),
+        let result = self.hub.take().map(|hub| send_request(&hub, self.sampler.token.as_deref()));
+        let results = match result {
+            Some(result @ (_, Ok(Some(_)))) => vec![result],
+            _ => self.sampler.query_hubs(send_request),
         };
         let (mut is_reachable, mut causes) = (false, vec!["no hub reaches the shop".to_owned()]);
         for (hub, result) in results {

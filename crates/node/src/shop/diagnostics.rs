@@ -34,7 +34,8 @@ impl Shop {
     }
 
     /// Fills the spare capacity of `uplink` for `duration`, toward the shop if `is_down`. Returns the
-    /// test packets that the session has received, or `None` if no connector is connected.
+    /// test packets that the sessions have received, or `None` if the active hub, whose path the test
+    /// reads, carries no working session.
     pub fn set_test_load(
         &mut self,
         now: Timestamp,
@@ -43,15 +44,15 @@ impl Shop {
         duration: Duration,
     ) -> Option<u64> {
         self.failover.postpone_moves(now + TEST_HOLD);
-        let mut peers = self.sessions.peers.iter().filter(|_| uplink < MAX_PATHS);
-        let (index, _) = peers.find(|(_, peer)| peer.session.is_connected())?;
-        self.sessions.update(index, |peer| {
-            match is_down {
-                true => peer.session.request_test_load(uplink, duration),
-                false => peer.session.set_test_load(now, uplink, duration),
-            }
-            Some(peer.session.get_test_packet_count())
-        })
+        let link = self.hubs.find_link(self.get_active_hub()?).filter(|_| uplink < MAX_PATHS)?;
+        let (index, _) = self.sessions.peers.iter().find(|(_, peer)| {
+            peer.state.secondary.is_none() && link.can_reach(peer.id) && peer.session.is_connected()
+        })?;
+        self.sessions.update(index, |peer| match is_down {
+            true => peer.session.request_test_load(uplink, duration),
+            false => peer.session.set_test_load(now, uplink, duration),
+        });
+        Some(self.sessions.peers.iter().map(|(_, peer)| peer.session.get_test_packet_count()).sum())
     }
 
     pub(super) fn handle_diagnostic(&mut self, position: usize, message: DiagnosticMessage) {
