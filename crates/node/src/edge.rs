@@ -96,6 +96,8 @@ pub(crate) struct SessionTable<State> {
     denied_peers: FxHashSet<GatewayId>,
     /// The kinds of a shop's uplinks under that candidate and under its stable text. A connector has none.
     pub(crate) staged_link_kinds: [Vec<nestgate_wire::LinkKind>; 2],
+    /// The paths that were down when `policy` replaced a version. A later failure is not the candidate's.
+    paths_down_at_push: [bool; nestgate_wire::MAX_PATHS],
     indexes: FxHashMap<GatewayId, usize>,
     flows: FxHashMap<FlowHandle, (usize, FlowId)>,
     next_handle: u64,
@@ -132,6 +134,7 @@ impl<State> SessionTable<State> {
             policy: None,
             denied_peers: FxHashSet::default(),
             staged_link_kinds: Default::default(),
+            paths_down_at_push: Default::default(),
             indexes: FxHashMap::default(),
             flows: FxHashMap::default(),
             next_handle: 1,
@@ -276,7 +279,7 @@ impl<State> SessionTable<State> {
             }
         }
         if self.policy.as_ref().is_some_and(|current| current.version() != policy.version()) {
-            self.denied_peers.clear();
+            self.reset_candidate_checks();
         }
         self.policy = Some(policy);
         for index in self.list_indexes() {

@@ -26,6 +26,9 @@ const MAX_NAMED_SHOPS: usize = 3;
 const DECISION_TIMEOUT: Duration = Duration::from_secs(3600);
 /// How long a promotion waits for the connectors' acknowledgements while the store answers.
 const CONNECTOR_TIMEOUT: Duration = Duration::from_secs(10);
+/// A payment that fails this soon after a shop has acknowledged a version can be from before it:
+/// a shop waits 10 s for an answer.
+const PAYMENT_GRACE_PERIOD: Duration = Duration::from_secs(12);
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("canaries").multiple(true))]
@@ -134,8 +137,9 @@ pub(super) fn stage_policy(
     eprintln!(
         "watching for {duration}; after an interruption, run `policy promote` or `policy rollback`"
     );
-    let watch = Watch {
+    let mut watch = Watch {
         version: staged.version(),
+        earlier_failures: HashMap::new(),
         baseline,
         canary_names,
         allow_denials: arguments.allow_denials,
@@ -283,20 +287,41 @@ struct Watch<'a> {
     baseline: HashMap<&'a str, ShopStatus<'a>>,
     canary_names: HashSet<&'a str>,
     allow_denials: bool,
+    /// For each shop, when it acknowledged the version, and its failed payments that can be from before.
+    earlier_failures: HashMap<String, (Duration, u64)>,
 }
 
 impl Watch<'_> {
     /// Returns why the version must be rolled back, or `None` after `duration`.
-    fn wait_for_regression(&self, sampler: &Sampler, duration: Duration) -> Option<String> {
+    fn wait_for_regression(&mut self, sampler: &Sampler, duration: Duration) -> Option<String> {
         let start = Instant::now();
         let mut failed_sample_count = 0;
         loop {
             std::thread::sleep(SAMPLE_INTERVAL);
             let is_final = start.elapsed() >= duration;
-            let reason = self.evaluate_sample(&list_shops(&sampler.take_sample()), is_final);
+            let sample = sampler.take_sample();
+            let shops = list_shops(&sample);
+            self.record_earlier_failures(&shops, start.elapsed());
+            let reason = self.evaluate_sample(&shops, is_final);
             failed_sample_count = if reason.is_some() { failed_sample_count + 1 } else { 0 };
             if failed_sample_count == REGRESSION_SAMPLE_COUNT || (is_final && reason.is_none()) {
                 return reason;
+            }
+        }
+    }
+
+    fn record_earlier_failures(&mut self, shops: &[ShopStatus<'_>], elapsed: Duration) {
+        for shop in shops {
+            let is_acknowledged =
+                shop.health.is_some_and(|health| health.policy_version >= Some(self.version));
+            let Some(count) = get_failed_payment_count(shop).filter(|_| is_acknowledged) else {
+                continue;
+            };
+            let (acknowledged_at, earlier_count) =
+                self.earlier_failures.entry(shop.name.to_owned()).or_insert((elapsed, count));
+            // A restart resets the shop's count.
+            if elapsed - *acknowledged_at <= PAYMENT_GRACE_PERIOD || count < *earlier_count {
+                *earlier_count = count;
             }
         }
     }
@@ -351,8 +376,15 @@ impl Watch<'_> {
         let old_faults = before.health.map_or(&[][..], |health| &health.faults);
         // These outlast their cause, which can be an earlier attempt with the same candidate.
         let is_failure = |fault: &Fault| matches!(fault, Fault::PaymentsFail | Fault::CallsFail);
-        let has_new_fault = after.faults.iter().any(|fault| !old_faults.contains(fault));
-        if (has_new_fault && Some(after.get_level()) >= before.health.map(|it| it.get_level()))
+        let has_new_payment_failure =
+            (self.earlier_failures.get(shop.name)).is_some_and(|&(_, earlier_count)| {
+                get_failed_payment_count(shop) > Some(earlier_count)
+            });
+        let is_new = |&fault: &Fault| {
+            (fault == Fault::PaymentFailed && has_new_payment_failure)
+                || !old_faults.iter().any(|&old_fault| is_covered_by(fault, old_fault))
+        };
+        if after.faults.iter().any(is_new)
             || (is_final
                 && self.canary_names.contains(shop.name)
                 && after.faults.iter().any(is_failure))
@@ -364,6 +396,21 @@ impl Watch<'_> {
                 .or_else(|| is_lagging.then(|| "has not acknowledged the version".to_owned()))
         }
     }
+}
+
+/// Whether `fault` is `old_fault`, or the lesser form that it takes during a recovery.
+fn is_covered_by(fault: Fault, old_fault: Fault) -> bool {
+    fault == old_fault
+        || matches!(
+            (old_fault, fault),
+            (Fault::PaymentsFail, Fault::PaymentFailed)
+                | (Fault::CallsFail, Fault::VoiceLoss)
+                | (Fault::HostError, Fault::HostWarning)
+        )
+}
+
+fn get_failed_payment_count(shop: &ShopStatus<'_>) -> Option<u64> {
+    Some(shop.health?.report.as_ref()?.failed_payment_count)
 }
 
 /// Whether `count` is over three standard deviations above the mean of a Poisson distribution.
@@ -378,7 +425,7 @@ fn parse_percentage(text: &str) -> Result<f64, &'static str> {
 
 #[cfg(test)]
 mod tests {
-    use nestgate_node::ShopHealth;
+    use nestgate_node::{ShopHealth, TrafficReport};
 
     use super::*;
 
@@ -402,8 +449,46 @@ mod tests {
                 ),
                 canary_names: HashSet::from([""]),
                 allow_denials: false,
+                earlier_failures: HashMap::new(),
             };
             assert_eq!(watch.evaluate_sample(&[shop()], true).is_some(), expected, "{fault}");
+        }
+    }
+
+    #[test]
+    fn old_fault_covers_only_its_lesser_form_and_earlier_payments() {
+        use Fault::{CallsFail, PaymentFailed, PaymentsFail, Shedding, VoiceLoss};
+        fn build_shop(health: &ShopHealth) -> ShopStatus<'_> {
+            let level = Some(health.get_level());
+            ShopStatus { health: Some(health), level, ..Default::default() }
+        }
+        let build_health = |fault, failed_payment_count| ShopHealth {
+            faults: vec![fault],
+            policy_version: Some(PolicyVersion(2)),
+            report: Some(TrafficReport { failed_payment_count, ..Default::default() }),
+            ..Default::default()
+        };
+        for (old_fault, fault, failure_time_s, expected) in [
+            (PaymentsFail, PaymentFailed, 10, false),
+            (PaymentsFail, PaymentFailed, 20, true),
+            (PaymentFailed, PaymentFailed, 10, false),
+            (PaymentFailed, PaymentFailed, 20, true),
+            (CallsFail, VoiceLoss, 0, false),
+            (CallsFail, Shedding, 0, true),
+        ] {
+            let (before, after) = (build_health(old_fault, 3), build_health(fault, 4));
+            let mut watch = Watch {
+                version: PolicyVersion(2),
+                baseline: HashMap::from([("", build_shop(&before))]),
+                canary_names: HashSet::from([""]),
+                allow_denials: false,
+                earlier_failures: HashMap::new(),
+            };
+            let shops = [build_shop(&after)];
+            watch.record_earlier_failures(&[build_shop(&before)], Duration::ZERO);
+            watch.record_earlier_failures(&shops, Duration::from_secs(failure_time_s));
+            let is_worse = watch.evaluate_sample(&shops, true).is_some();
+            assert_eq!(is_worse, expected, "{old_fault}; {fault}; {failure_time_s} s");
         }
     }
 
@@ -428,6 +513,7 @@ mod tests {
             baseline: build_shops(0, 0).into_iter().map(|shop| (shop.name, shop)).collect(),
             canary_names: names[..100].iter().map(String::as_str).collect(),
             allow_denials: false,
+            earlier_failures: HashMap::new(),
         };
         for (canary_fault_count, other_fault_count, required_version, expected) in [
             (0, 0, Some(2), false),

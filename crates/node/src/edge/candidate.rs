@@ -1,11 +1,12 @@
 //! Finds the traffic that a canary's candidate stops and its stable text carries, so that a staged
 //! push is rolled back.
 
-use nestgate_policy::Policy;
-use nestgate_wire::{GatewayId, LinkKind, PolicyVersion};
+use nestgate_policy::{Decision, Policy};
+use nestgate_wire::{GatewayId, LinkKind, MAX_PATHS, PolicyVersion, is_realtime_capable};
 
 use super::SessionTable;
 use crate::authorization::FlowKey;
+use crate::budget_exemption::is_exempt;
 
 impl<State> SessionTable<State> {
     /// Records it if only the stable text carries the flow with `key` in the session at `index`.
@@ -17,15 +18,54 @@ impl<State> SessionTable<State> {
             let decision =
                 key.decide(policy, &peer.shop, self.roster.as_deref(), self.is_from_shop(is_local));
             decision.is_some_and(|decision| {
-                let get_preference =
-                    |&kind| policy.get_link_preference(&peer.shop.group, decision.class, kind);
-                kinds.is_empty() || kinds.iter().any(|kind| get_preference(kind).is_some())
+                let is_usable = |&kind| {
+                    policy.get_link_preference(&peer.shop.group, decision.class, kind).is_some()
+                        && self.can_carry_flow(index, kind, key, &decision)
+                };
+                kinds.is_empty() || kinds.iter().any(is_usable)
             })
         };
         let [candidate_kinds, stable_kinds] = &self.staged_link_kinds;
         if !is_carried(candidate, candidate_kinds) && is_carried(stable, stable_kinds) {
             self.denied_peers.insert(peer.id);
         }
+    }
+
+    /// Whether an uplink of `kind` can carry the flow, given its state, its delay and its budget. A
+    /// kind that the shop does not use now, or has not tested yet, is assumed to.
+    fn can_carry_flow(
+        &self,
+        index: usize,
+        kind: LinkKind,
+        key: &FlowKey,
+        decision: &Decision,
+    ) -> bool {
+        let peer = &self.peers[index];
+        let signals: [_; MAX_PATHS] = std::array::from_fn(|path| *peer.session.get_signal(path));
+        let [_, stable_kinds] = &self.staged_link_kinds;
+        let results = peer.uplinks.iter().zip(&signals).enumerate();
+        let mut results = results
+            .filter_map(|(path, (uplink, signal))| {
+                let uplink = uplink.filter(|uplink| uplink.kind == kind)?;
+                let is_shed = decision.class > uplink.lowest_class && !is_exempt(key);
+                let is_down = !signal.is_up()
+                    && self.paths_down_at_push[path]
+                    && stable_kinds.contains(&kind);
+                let is_too_slow = decision.realtime
+                    && signal.base_rtt > 0.0
+                    && !is_realtime_capable(signal, &signals, peer.session.get_clock_credit());
+                Some(!is_shed && !is_down && !is_too_slow)
+            })
+            .peekable();
+        results.peek().is_none() || results.any(|can_carry| can_carry)
+    }
+
+    /// Starts the checks of a new version.
+    pub(super) fn reset_candidate_checks(&mut self) {
+        self.denied_peers.clear();
+        self.paths_down_at_push = std::array::from_fn(|path| {
+            self.peers.iter().all(|(_, peer)| !peer.session.get_signal(path).is_up())
+        });
     }
 
     /// The peers of the sessions with such traffic, each with the version in force.
