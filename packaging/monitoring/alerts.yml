@@ -33,9 +33,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanizePercentage }} of the voice from {{ $labels.instance }} is not delivered."
-      # A hub that a shop has left without notice reports all of its uplinks as down.
+      # A hub that a shop has left without notice reports all of its uplinks as down. Hubs drop a shop
+      # that is offline for 20 minutes, so the rule keeps its series while it is enrolled.
+      - record: nestgate:shop_uplink_up:max
+        expr: >-
+          max by (shop, uplink, kind) (nestgate_shop_uplink_up)
+            or (nestgate:shop_uplink_up:max == 0 and on (shop) nestgate_shop_enrolled unless on (shop) nestgate_shop_health)
       - alert: NestgatePathsDown
-        expr: 1 - avg by (kind) (max by (shop, uplink, kind) (nestgate_shop_uplink_up)) > 0.05
+        expr: 1 - avg by (kind) (nestgate:shop_uplink_up:max) > 0.05
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -63,8 +68,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The {{ $labels.kind }} uplink of {{ $labels.shop }} sheds bulk to stay in its monthly budget."
+      # A hub that a shop has left without notice keeps its last health for up to 150 s.
       - alert: NestgateShopFailing
-        expr: min by (shop) (nestgate_shop_health) == 2
+        expr: >-
+          min by (shop) (nestgate_shop_health unless (nestgate_shop_silence_seconds
+            > on (shop) group_left () min by (shop) (nestgate_shop_silence_seconds))) == 2
         for: 1m
         labels: { severity: critical }
         annotations:

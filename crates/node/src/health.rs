@@ -29,6 +29,8 @@ pub struct ShopHealth {
     pub voice_loss: Option<DirectedLoss>,
     /// The shop's uplinks, in the order of its configuration.
     pub uplinks: Vec<UplinkHealth>,
+    /// The time since the shop's last packet; `None` from a hub of an earlier release.
+    pub silence_ms: Option<u64>,
 }
 
 impl ShopHealth {

@@ -93,12 +93,16 @@ pub(crate) enum Message {
     FurtherReports { answer_number: u32, reports: Vec<ConnectorReport> },
     /// Hub to connector: the process with this run of a worker has ended.
     ConnectorExited { connector: GatewayId, run_id: u64 },
-    /// Connector to a canary's active hub: the candidate of `version` stops traffic of that shop.
+    /// Connector to a canary's hub, and from one that is not active to that shop: the candidate of
+    /// `version` stops its traffic.
     CandidateDenial { shop: GatewayId, version: PolicyVersion },
     /// Connector to hub: what is full while the connector limits its traffic on this leg.
     LegOverload(Bottleneck),
     /// Connector to hub, while it lowers its routes' metrics by up to `depth`.
     RouteUndercut { depth: u8 },
+    /// Secondary hub to shop, and from there to the active hub: the
+    /// [`DownstreamVoice`](Self::DownstreamVoice) of a `connector` that the latter does not reach.
+    RelayedVoice { connector: GatewayId, recent: crate::LossCounts },
 }
 
 /// A message between an operator and a shop, which the hub cannot read.

@@ -111,21 +111,36 @@ pub(crate) fn list_shops(sample: &Sample) -> Vec<ShopStatus<'_>> {
             let unknown = || ShopStatus { name, ..ShopStatus::default() };
             let shop = shops.entry(name).or_insert_with(unknown);
             shop.has_connected = true;
-            let level = tunnel.health.as_ref().map(ShopHealth::get_level);
             let is_reachable = tunnel.paths.iter().any(|path| path.state == PathState::Up);
             if shop.health.is_none() && is_reachable {
                 shop.level = shop.level.map(|_| HealthLevel::Failing);
             }
-            // The hub that a shop has left without notice still lists it, as offline.
-            if level.is_some() && (shop.health.is_none() || level < shop.level) {
-                (shop.level, shop.hub) = (level, Some(worker.name.as_str()));
-                shop.health = tunnel.health.as_ref();
+            if let Some(health) = &tunnel.health
+                && shop.health.is_none_or(|known| is_more_recent(health, known))
+            {
+                (shop.level, shop.hub) = (Some(health.get_level()), Some(worker.name.as_str()));
+                shop.health = Some(health);
             }
+        }
+    }
+    // A shop that has left a hub can be active on one that did not answer.
+    for shop in shops.values_mut().filter(|_| !sample.errors.is_empty()) {
+        if shop.level == Some(HealthLevel::Offline) {
+            (shop.level, shop.hub, shop.health) = (None, None, None);
         }
     }
     let mut shops: Vec<_> = shops.into_values().collect();
     shops.sort_by_cached_key(|shop| Reverse(shop.compute_rank()));
     shops
+}
+
+/// Compares two hubs' entries of one shop. The hub that it has left without notice still lists it,
+/// at first with its last health and then as offline. Without both times, the better level counts.
+fn is_more_recent(health: &ShopHealth, other: &ShopHealth) -> bool {
+    match health.silence_ms.zip(other.silence_ms) {
+        Some((silence_ms, other_silence_ms)) => silence_ms < other_silence_ms,
+        None => health.get_level() < other.get_level(),
+    }
 }
 
 /// Like [`list_shops`], for the shops in `groups`.

@@ -10,7 +10,7 @@ use super::peers::HubPeer;
 use super::{Hub, ShopState};
 use crate::call_quality::CallRecord;
 use crate::health::{REPORT_INTERVAL, RecentCounts};
-use crate::message::Message;
+use crate::message::{MAX_WATCHED_CONNECTORS, Message};
 use crate::shop_event::EventBatch;
 use crate::uplink_log::{START_DELAY, UplinkLog};
 use crate::{
@@ -69,6 +69,13 @@ impl ShopMonitor {
         }
     }
 
+    pub(super) fn record_downstream_voice(&mut self, connector: GatewayId, recent: LossCounts) {
+        self.downstream_voice.retain(|(sender, ..)| *sender != connector);
+        if self.downstream_voice.len() < MAX_WATCHED_CONNECTORS {
+            self.downstream_voice.push((connector, recent, self.updated_at));
+        }
+    }
+
     fn count_event_tokens(&self) -> usize {
         MAX_EVENT_BURST - self.refill_count.div_ceil(UPDATES_PER_EVENT)
     }
@@ -113,6 +120,11 @@ impl Hub {
         if let Some(index) = self.shops.find_index(shop).filter(|_| is_known) {
             let recorded = &mut self.shops.peers[index].state.monitor.denying_version;
             *recorded = Some(version).max(*recorded);
+            // Only the active hub exports the health, and it may not reach that connector.
+            if !self.shops.peers[index].state.query.is_hub_active() {
+                Message::CandidateDenial { shop, version }
+                    .send(&mut self.shops.schedule_peer(index).tunnel);
+            }
         }
     }
 
@@ -125,12 +137,15 @@ impl Hub {
         };
         let Some(index) = self.shops.find_index(*shop) else { return };
         let shop = &mut self.shops.peers[index];
-        let monitor = &mut shop.state.monitor;
         if let Message::DownstreamCall { call, .. } = message {
             call.write_log_line(&shop.name, "down", None);
-        } else if let Message::DownstreamVoice { recent, .. } = message {
-            monitor.downstream_voice.retain(|(sender, ..)| *sender != connector);
-            monitor.downstream_voice.push((connector, *recent, monitor.updated_at));
+        } else if let Message::DownstreamVoice { recent, .. } = *message {
+            if shop.state.query.is_secondary {
+                Message::RelayedVoice { connector, recent }
+                    .send(&mut self.shops.schedule_peer(index).tunnel);
+            } else {
+                shop.state.monitor.record_downstream_voice(connector, recent);
+            }
         }
     }
 }
@@ -241,6 +256,7 @@ impl HubPeer<GatewayId, ShopState> {
             voice_loss_pct: voice_loss.get_max_pct(),
             voice_loss: Some(voice_loss),
             uplinks: uplinks.collect(),
+            silence_ms: Some((now - self.state.received_at).as_millis() as u64),
         }
     }
 

@@ -81,7 +81,12 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
                     .filter(|&run_id| run_id != keys.remote.run_id);
                 let has_conflict =
                     previous.is_some_and(|peer| peer.replaced_run_id == Some(keys.remote.run_id));
-                if has_conflict {
+                let previous_conflict_at = previous.and_then(|peer| peer.key_conflict_at);
+                let is_shop = matches!(self.kind, TunnelKind::Uplinks);
+                if has_conflict && is_shop && previous_conflict_at.is_none() {
+                    // The field `shop` adds the line to that shop's history.
+                    tracing::warn!(shop = name, "two gateways use the same key");
+                } else if has_conflict {
                     tracing::warn!(peer = name, "two gateways use the same key");
                 }
                 replaced.into_iter().for_each(|index| self.remove(index));
@@ -92,7 +97,7 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
                     name: name.to_owned(),
                     tunnel,
                     state: State::default(),
-                    key_conflict_at: has_conflict.then_some(now),
+                    key_conflict_at: has_conflict.then_some(now).or(previous_conflict_at),
                     replaced_run_id,
                 })
             }

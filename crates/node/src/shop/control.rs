@@ -133,6 +133,12 @@ impl Shop {
             Message::EventReceipt { next_number } => {
                 self.reporter.events.handle_receipt(now, next_number)
             }
+            Message::CandidateDenial { version, .. } => {
+                if self.get_candidate_version() == Some(version) {
+                    self.record_denying_version(version);
+                }
+            }
+            Message::RelayedVoice { .. } => self.send_to_active_hub(&message),
             Message::Diagnostic(request) => self.handle_diagnostic(position, request),
             Message::Invite(connector) => {
                 if let Some(index) = self.open_session(now, connector) {

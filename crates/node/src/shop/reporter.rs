@@ -213,6 +213,12 @@ impl Shop {
         // Payments also time out while no query can leave.
         let [payment, voice, ..] = self.sessions.sum_counters();
         self.reporter.check_payment_answers(now, payment);
+        let has_connectors = self.services.iter_current().all(|connector| {
+            let peer = self.sessions.find_index(connector).map(|index| &self.sessions.peers[index]);
+            let peer = peer.filter(|peer| peer.session.is_connected());
+            peer.and_then(|peer| self.find_session_link(peer))
+                .is_some_and(|link| link.can_reach(connector))
+        });
         let Some(link) = self.get_active_hub().and_then(|hub| self.hubs.find_link_mut(hub)) else {
             return;
         };
@@ -225,10 +231,7 @@ impl Shop {
         if link.queried_at != now {
             return;
         }
-        self.reporter.report.has_connectors = self.services.iter_current().all(|connector| {
-            let index = self.sessions.find_index(connector).filter(|_| link.can_reach(connector));
-            index.is_some_and(|index| self.sessions.peers[index].session.is_connected())
-        });
+        self.reporter.report.has_connectors = has_connectors;
         let Some(tunnel) = &mut link.dialer.tunnel else { return };
         let reporter = &mut self.reporter;
         if let Some(answer) = link.answer.as_ref().filter(|_| tunnel.find_control_path().is_some())

@@ -9,6 +9,7 @@ use super::failover::Switch;
 use super::hub_link::{HubLink, HubState, SessionConnector};
 use super::{ConnectorView, Shop};
 use crate::edge::Peer;
+use crate::message::Message;
 
 /// A session counts as used for this long after its last flow or packet, so that short
 /// connections do not change the ranks of the hubs.
@@ -57,6 +58,13 @@ impl Shop {
 
     pub(super) fn find_session_link(&self, peer: &Peer<ConnectorView>) -> Option<&HubLink> {
         self.hubs.find_link(peer.state.get_hub(self.get_active_hub())?)
+    }
+
+    pub(super) fn send_to_active_hub(&mut self, message: &Message) {
+        let link = self.get_active_hub().and_then(|hub| self.hubs.find_link_mut(hub));
+        if let Some(tunnel) = link.and_then(|link| link.dialer.tunnel.as_mut()) {
+            message.send(tunnel);
+        }
     }
 
     /// Moves sessions to secondary hubs and back. `connectors` are those on the active hub.

@@ -1,5 +1,5 @@
 //! The series that a hub exports for each of its active shops, which Prometheus cannot reach
-//! behind NAT: six per shop, and up to seven per uplink. It exports one more for each enrolled shop.
+//! behind NAT: seven per shop, and up to seven per uplink. It exports one more for each enrolled shop.
 
 use nestgate_node::{HealthLevel, ShopHealth, Status, TrafficReport, UplinkHealth};
 use nestgate_policy::Roster;
@@ -56,6 +56,10 @@ impl Metrics {
             f64::min,
             levels,
         );
+        let silences = shops
+            .iter()
+            .filter_map(|(labels, health)| Some((labels.clone(), health.silence_ms? as f64 / 1e3)));
+        self.add_gauge("shop_silence_seconds", "Time since the last packet", f64::min, silences);
         // A shop that has left for another hub without notice looks offline here.
         let online = shops.iter().filter(|(_, health)| health.get_level() != HealthLevel::Offline);
         let losses = online.clone().flat_map(|(labels, health)| {
