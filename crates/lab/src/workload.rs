@@ -392,7 +392,10 @@ impl Application {
         };
         let is_inbound = header.direction != self.state.get_send_direction();
         if !(matches_socket && is_inbound && self.state.is_local(flow)) {
-            return Err(format!("a datagram of flow {flow} arrived on another flow"));
+            let host = self.state.host;
+            return Err(format!(
+                "a datagram of flow {flow} arrived on another flow, at {host:?} from {source}"
+            ));
         }
         if !self.datagram_endpoints.contains_key(&flow) {
             let endpoint = DatagramEndpoint::new(&self.state, flow, received_at);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_node::{DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, Refusal};
-use nestgate_wire::{FlowEnd, ResetReason, Timestamp, Transport};
+use nestgate_wire::{FlowEnd, FlowTuple, ResetReason, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 
 use super::clock::LocalClock;
@@ -146,9 +146,9 @@ impl Lan {
                     self.ready_sockets.push_back(socket);
                 }
             }
-            Event::FlowOpened { flow, transport: Transport::Udp, .. } => {
-                let (_, source) = self.sockets.allocate_socket();
-                self.add_datagram_flow(flow, (LISTENING_SOCKET, Some(source)));
+            Event::FlowOpened { flow, transport: Transport::Udp, tuple, .. } => {
+                let route = self.select_datagram_route(tuple);
+                self.add_datagram_flow(flow, route);
             }
             Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
                 if let Some(&socket) = self.stream_sockets.get(&flow) {
@@ -227,13 +227,26 @@ impl Lan {
         edge.send_datagram(now, flow, received_at, 0, &datagram.payload).ok()
     }
 
+    /// The route of a flow that the far gateway has opened. As in the kernel, a connected socket
+    /// takes it: a server's answers open a flow at a connector that their call has left.
+    fn select_datagram_route(&mut self, tuple: FlowTuple) -> DatagramRoute {
+        let reverse = FlowTuple { source: tuple.destination, destination: tuple.source };
+        match self.sockets.datagram_tuples.iter().find(|(_, it)| **it == reverse) {
+            Some((&socket, _)) => (socket, None),
+            None => (LISTENING_SOCKET, Some(self.sockets.allocate_socket().1)),
+        }
+    }
+
+    /// Of two flows with one route, the older one sends.
     fn add_datagram_flow(&mut self, flow: FlowHandle, route: DatagramRoute) {
-        self.datagram_flows.insert(route, flow);
+        self.datagram_flows.entry(route).or_insert(flow);
         self.datagram_routes.insert(flow, route);
     }
 
     fn close_flow(&mut self, flow: FlowHandle, end: Option<FlowEnd>) {
-        if let Some(route) = self.datagram_routes.remove(&flow) {
+        if let Some(route) = self.datagram_routes.remove(&flow)
+            && self.datagram_flows.get(&route) == Some(&flow)
+        {
             self.datagram_flows.remove(&route);
         }
         let Some(socket) = self.stream_sockets.remove(&flow) else { return };
@@ -325,4 +338,24 @@ fn forward_inbound(
         edge.confirm_delivery(now, flow, delivered.0, delivered.1);
     }
     (stream.inbound.len(), stream.is_inbound_finished) != previous
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::tests::create_plan;
+    use crate::workload::Sockets;
+
+    #[test]
+    fn flow_toward_a_connected_socket_reaches_that_socket() {
+        let plan = create_plan(include_str!("../../../../scenarios/reference-shop.toml"));
+        let call =
+            plan.flows.iter().position(|it| it.service == crate::scenario::Service::Realtime);
+        let mut lan = Lan::new(&plan, Host::Shop(0));
+        let (socket, tuple) = lan.sockets.connect(call.unwrap()).unwrap();
+        let mut answer = FlowTuple { source: tuple.destination, destination: tuple.source };
+        assert_eq!(lan.select_datagram_route(answer), (socket, None));
+        answer.source.set_port(1);
+        assert_eq!(lan.select_datagram_route(answer).0, LISTENING_SOCKET);
+    }
 }

@@ -103,11 +103,19 @@ impl StoreMember {
 }
 
 /// Commits the roster and the scenario's first policy. With etcd, the calling thread must be in a
-/// namespace that reaches the members.
-pub(crate) fn populate_store(plan: &Plan, deployment: &Deployment) -> anyhow::Result<()> {
+/// namespace that reaches the members, of which `members` run on this machine.
+pub(crate) fn populate_store(
+    plan: &Plan,
+    deployment: &Deployment,
+    members: &[&StoreMember],
+) -> anyhow::Result<()> {
     let store = open_store(deployment, None)?;
     if matches!(deployment.store, StoreConfig::Etcd(_)) {
-        retry_until_timeout(|| store.read_inventory()).context("etcd did not start")?;
+        let poll_start = || match members.iter().find_map(|it| it.process.poll_unexpected_exit()) {
+            Some(exit) => Ok(Err(anyhow::anyhow!("a member has exited with {exit}"))),
+            None => store.read_inventory().map(Ok),
+        };
+        retry_until_timeout(poll_start).flatten().context("etcd did not start")?;
     }
     deployment.populate_store()?;
     push_policy(deployment, &plan.scenario.policies[0], None)

@@ -105,7 +105,8 @@ impl Testbed {
         };
         debug!("wrote the deployment");
         testbed.cluster.synchronize()?;
-        let populate = || store::populate_store(&testbed.plan, &testbed.deployment);
+        let members = Vec::from_iter(testbed.gateways.values().flat_map(|it| &it.store_member));
+        let populate = || store::populate_store(&testbed.plan, &testbed.deployment, &members);
         testbed.get_operator_namespace().map(|namespace| namespace.run(populate)).transpose()?;
         debug!("populated the store");
         testbed.cluster.synchronize()?;
