@@ -1,6 +1,6 @@
-# A reload that moves a TCP forward resets queued connections
+# A reload that moved a TCP forward reset queued connections
 
-Script: `admin-10`. This bug is open.
+Script: `admin-10`.
 
 ## Found by
 
@@ -12,13 +12,19 @@ An independent model tester.
 
 ## Cause
 
-The replaced listener takes connections until the old process closes it, and nobody accepts them after the export.
+The kernel prefers a listener on an address to a wildcard. The replaced one therefore took connections until the old
+process closed it, and nobody accepted them after the export.
 
-## Next step
+## Fix
 
-No fix was tried. The successor could attach a filter that drops new SYNs to the replaced listener, accept its queue,
-and close it. A rollback must detach that filter.
+A wildcard forward keeps the inherited listeners that it covers, accepts from them too, and passes them on in the next
+handover. In the other direction the new listener is the preferred one from its start.
+
+## Cost
+
+One descriptor per earlier address, until a restart.
 
 ## Tests
 
-`admin-10`, which is expected to fail.
+`admin-10`. Its clients now close with a reset, as their 12,000 connections in `TIME_WAIT` exceed one device's share of
+a connector's ports.

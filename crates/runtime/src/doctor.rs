@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::thread;
 
@@ -59,7 +60,7 @@ pub struct Finding {
 pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
     let gateway = GatewayConfig::load(config_path)?;
     let snapshot = fetch_snapshot(&gateway.get_admin_socket()).ok();
-    let mut doctor = Doctor { findings: Vec::new(), is_running: snapshot.is_some() };
+    let mut doctor = Doctor { is_running: snapshot.is_some(), ..Doctor::default() };
     doctor.check_gateway(&gateway);
     match gateway.role {
         Role::Shop => {
@@ -125,8 +126,11 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
     Ok(doctor.findings)
 }
 
+#[derive(Default)]
 struct Doctor {
     findings: Vec<Finding>,
+    /// They stay bound, so that a conflict between two listeners of the file shows.
+    sockets: Vec<OwnedFd>,
     is_running: bool,
 }
 
@@ -165,9 +169,10 @@ impl Doctor {
     fn check_port(&mut self, transport: Transport, address: SocketAddr, can_wait: bool) {
         let result = match transport {
             _ if self.is_running => return,
-            Transport::Tcp => TcpListener::bind(address).map(drop),
-            Transport::Udp => UdpSocket::bind(address).map(drop),
+            Transport::Tcp => TcpListener::bind(address).map(OwnedFd::from),
+            Transport::Udp => UdpSocket::bind(address).map(OwnedFd::from),
         };
+        let result = result.map(|socket| self.sockets.push(socket));
         // Only a hub's tunnel sockets need their address at the start.
         let is_absent = result.as_ref().is_err_and(|it| it.kind() == ErrorKind::AddrNotAvailable);
         self.add_finding(

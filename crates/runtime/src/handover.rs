@@ -22,7 +22,9 @@ use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::channel::Channel;
-pub(crate) use self::descriptors::{bind_beside_predecessor, inherit_or_open};
+pub(crate) use self::descriptors::{
+    bind_beside_predecessor, inherit_or_open, take_covered_listeners,
+};
 pub(crate) use self::predecessor::{ExportRequest, Handover, SuccessorEnd, spawn_successor};
 pub(crate) use self::process::{SuccessorProcess, WatcherProcess};
 pub(crate) use self::successor::Successor;

@@ -63,6 +63,7 @@ use crate::config::{ForwardConfig, GatewayConfig, InterceptConfig};
 use crate::handover::Successor;
 use crate::netlink::Monitor;
 use crate::reverse_path::ReversePathFilter;
+use crate::stored_uplinks::UplinkInterfaces;
 use nestgate_control::bypass;
 use nestgate_control::store::{load_stored_inventory, load_stored_policy};
 
@@ -132,8 +133,8 @@ pub(crate) struct RuleInputs {
     /// Has `shop_addresses`.
     profile_file: StateFile,
     pub(crate) config: InterceptConfig,
-    /// The `interface` of each of a shop's uplinks. Traffic from those is never intercepted.
-    pub(crate) uplink_interfaces: Vec<Option<String>>,
+    /// Traffic from these is never intercepted.
+    pub(crate) uplink_interfaces: UplinkInterfaces,
     pub(crate) workers: Vec<WorkerTarget>,
     pub(crate) forwards: Vec<ForwardConfig>,
     /// The policy in force or, before that, the one on the disk.
@@ -387,7 +388,7 @@ impl RuleInputs {
     pub(crate) fn load(
         gateway: &GatewayConfig,
         config: InterceptConfig,
-        uplink_interfaces: Vec<Option<String>>,
+        uplink_interfaces: UplinkInterfaces,
     ) -> Self {
         let policy = load_stored_policy(gateway).and_then(|it| it.verify(&gateway.policy_key).ok());
         let mut policy = policy.map(Arc::new);

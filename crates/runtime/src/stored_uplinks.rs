@@ -21,8 +21,19 @@ pub(crate) fn load_uplink_settings(config: &ShopConfig) -> UplinkSettings {
     }
 }
 
-/// The `interface` of each uplink with which the shop of `config` starts.
-pub(crate) fn load_uplink_interfaces(config: &ShopConfig) -> Vec<Option<String>> {
+/// What identifies the interfaces of a shop's uplinks.
+#[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+pub(crate) struct UplinkInterfaces {
+    /// The `interface` of each uplink.
+    #[serde(rename = "uplink_interfaces")]
+    pub(crate) names: Vec<Option<String>>,
+    /// The `bind_address` of each uplink without an `interface`.
+    #[serde(default)]
+    pub(crate) bind_addresses: Vec<std::net::IpAddr>,
+}
+
+/// The interfaces of the uplinks with which the shop of `config` starts.
+pub(crate) fn load_uplink_interfaces(config: &ShopConfig) -> UplinkInterfaces {
     list_interfaces(&config.uplinks, &load_uplink_settings(config).list_initial_sockets())
 }
 
@@ -30,11 +41,16 @@ pub(crate) fn load_uplink_interfaces(config: &ShopConfig) -> Vec<Option<String>>
 pub(crate) fn list_interfaces(
     configured: &[UplinkConfig],
     sockets: &UplinkSockets,
-) -> Vec<Option<String>> {
+) -> UplinkInterfaces {
     let is_added =
         |uplink: &&UplinkConfig| configured.iter().all(|it| it.interface != uplink.interface);
     let uplinks = configured.iter().chain(sockets.iter().flatten().filter(is_added));
-    uplinks.map(|uplink| uplink.interface.clone()).collect()
+    let unnamed = configured.iter().chain(sockets.iter().flatten());
+    let unnamed = unnamed.filter(|uplink| uplink.interface.is_none());
+    UplinkInterfaces {
+        names: uplinks.map(|uplink| uplink.interface.clone()).collect(),
+        bind_addresses: unnamed.filter_map(|uplink| uplink.bind_address).collect(),
+    }
 }
 
 /// An absent or unreadable file counts as empty.

@@ -379,8 +379,7 @@ impl<'a> Supervisor<'a> {
         Ok(())
     }
 
-    /// The `interface` of each of a shop's uplinks.
-    pub(crate) fn list_uplink_interfaces(&self) -> Vec<Option<String>> {
+    pub(crate) fn list_uplink_interfaces(&self) -> crate::stored_uplinks::UplinkInterfaces {
         self.uplinks.as_ref().map(ShopUplinks::list_interfaces).unwrap_or_default()
     }
 

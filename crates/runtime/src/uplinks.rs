@@ -89,7 +89,7 @@ impl ShopUplinks {
         self.sockets.iter().enumerate().map(build_binding).collect()
     }
 
-    pub(crate) fn list_interfaces(&self) -> Vec<Option<String>> {
+    pub(crate) fn list_interfaces(&self) -> crate::stored_uplinks::UplinkInterfaces {
         list_interfaces(&self.configured, &self.sockets)
     }
 

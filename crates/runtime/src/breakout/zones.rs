@@ -21,11 +21,11 @@ impl Zones {
         let mut flow_counts = [[0; MAX_PATHS]; MAX_PATHS];
         // A kernel that cannot list its entries leaves each uplink the zone of its index.
         _ = conntrack.list_translated_sources(|zone, address| {
-            let uplink = addresses.iter().position(|it| it.contains(&address));
             let offset = usize::from(zone.wrapping_sub(FIRST_ZONE));
-            if let Some(count) = uplink.and_then(|uplink| flow_counts[uplink].get_mut(offset)) {
-                *count += 1;
-            }
+            // Two modems can give the shop the same address. The tie then keeps the zones in order.
+            let uplinks = addresses.iter().zip(&mut flow_counts);
+            let counts = uplinks.filter(|(addresses, _)| addresses.contains(&address));
+            counts.filter_map(|(_, counts)| counts.get_mut(offset)).for_each(|count| *count += 1);
         });
         Self::assign_offsets(&flow_counts)
     }

@@ -17,7 +17,7 @@ use super::syn::{Handshake, SynTable};
 use super::{Ingress, SocketOptions};
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
-use crate::handover::{bind_beside_predecessor, inherit_or_open};
+use crate::handover::{bind_beside_predecessor, inherit_or_open, take_covered_listeners};
 use crate::socket::{get_syn_dscp, set_dscp, set_option, to_ip_address};
 
 /// The most connections that wait in the kernel, for example for the first policy.
@@ -27,14 +27,17 @@ const ACCEPT_BUDGET: usize = 16;
 
 /// The sockets of the forwards, by their listening address and destination. All workers share them,
 /// so that the waiting connections stay when the inventory gives a forward to another worker.
-static FORWARD_SOCKETS: Mutex<BTreeMap<(SocketAddr, SocketAddr), Weak<Socket>>> =
+static FORWARD_SOCKETS: Mutex<BTreeMap<(SocketAddr, SocketAddr), Weak<Sockets>>> =
     Mutex::new(BTreeMap::new());
+
+/// The socket of a listener, and then the inherited ones on addresses that its wildcard covers.
+type Sockets = Vec<Arc<Socket>>;
 
 #[derive(Default)]
 pub(super) struct Listeners(Slab<Listener>);
 
 struct Listener {
-    socket: Arc<Socket>,
+    sockets: Arc<Sockets>,
     address: SocketAddr,
     ingress: Ingress,
     is_readable: bool,
@@ -53,26 +56,28 @@ impl Listeners {
         address: SocketAddr,
         ingress: Ingress,
     ) -> io::Result<(usize, u16)> {
-        let socket = match ingress {
-            Ingress::Transparent => open_socket(options, address, ingress)?,
+        let sockets = match ingress {
+            Ingress::Transparent => open_sockets(options, address, ingress)?,
             Ingress::Forward { destination } => {
                 let mut sockets = FORWARD_SOCKETS.lock().unwrap_or_else(PoisonError::into_inner);
                 let shared = sockets.entry((address, destination)).or_default();
                 // A second forward of this worker with the same addresses must fail to bind.
                 let is_new =
-                    |socket: &_| self.0.iter().all(|(_, it)| !Arc::ptr_eq(&it.socket, socket));
-                let socket = shared.upgrade().filter(is_new);
-                let socket = socket.map_or_else(|| open_socket(options, address, ingress), Ok)?;
-                *shared = Arc::downgrade(&socket);
-                socket
+                    |sockets: &_| self.0.iter().all(|(_, it)| !Arc::ptr_eq(&it.sockets, sockets));
+                let own = shared.upgrade().filter(is_new);
+                let own = own.map_or_else(|| open_sockets(options, address, ingress), Ok)?;
+                *shared = Arc::downgrade(&own);
+                own
             }
         };
-        let port = to_ip_address(&socket.local_addr()?)?.port();
+        let port = to_ip_address(&sockets[0].local_addr()?)?.port();
         let token = Source::Listener(self.0.vacant_key()).into();
-        register_source(registry, &socket, token, Interest::READABLE)?;
+        sockets
+            .iter()
+            .try_for_each(|it| register_source(registry, it, token, Interest::READABLE))?;
         Ok((
             self.0.insert(Listener {
-                socket,
+                sockets,
                 address,
                 ingress,
                 is_readable: false,
@@ -99,7 +104,7 @@ impl Listeners {
     pub(super) fn set_dscp(&self, dscp: u8) {
         for (_, listener) in &self.0 {
             if let Ingress::Transparent = listener.ingress {
-                _ = set_dscp(&listener.socket, listener.address.ip(), dscp);
+                _ = set_dscp(&listener.sockets[0], listener.address.ip(), dscp);
             }
         }
     }
@@ -151,11 +156,12 @@ impl Listeners {
     }
 }
 
-fn open_socket(
+fn open_sockets(
     options: SocketOptions,
     address: SocketAddr,
     ingress: Ingress,
-) -> io::Result<Arc<Socket>> {
+) -> io::Result<Arc<Sockets>> {
+    let covered = take_covered_listeners(address)?;
     let socket = inherit_or_open(format!("TCP {address}"), || {
         let socket = options.create_listener(address, Type::STREAM, ingress)?;
         configure_stream_socket(&socket)?;
@@ -165,12 +171,18 @@ fn open_socket(
         socket.listen(BACKLOG)?;
         Ok(socket)
     })?;
-    // An inherited listener has the options of its first process.
-    limit_window_scale(&socket)?;
-    if let Ingress::Forward { .. } = ingress {
-        crate::intercept::register_forward(&socket)?;
+    let mut sockets = vec![socket];
+    for (name, socket) in covered {
+        sockets.push(inherit_or_open(name, || Ok(socket))?);
     }
-    Ok(socket)
+    for socket in &sockets {
+        // An inherited listener has the options of its first process.
+        limit_window_scale(socket)?;
+        if let Ingress::Forward { .. } = ingress {
+            crate::intercept::register_forward(socket)?;
+        }
+    }
+    Ok(Arc::new(sockets))
 }
 
 /// Opens the flow of a connection whose SYN was not held.
@@ -199,7 +211,11 @@ impl Listener {
             self.is_readable = false;
             return None;
         }
-        let result = self.socket.accept4(libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC);
+        let flags = libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC;
+        let is_empty = |error: &io::Error| error.kind() == io::ErrorKind::WouldBlock;
+        let mut results = self.sockets.iter().map(|socket| socket.accept4(flags));
+        let result = results.find(|result| !result.as_ref().is_err_and(is_empty));
+        let result = result.unwrap_or_else(|| Err(io::ErrorKind::WouldBlock.into()));
         let result = result.and_then(|(socket, remote)| {
             let local = to_ip_address(&socket.local_addr()?)?;
             let tuple = self.ingress.build_tuple(to_ip_address(&remote)?, local);

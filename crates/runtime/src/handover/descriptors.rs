@@ -96,6 +96,23 @@ pub(crate) fn bind_beside_predecessor(socket: &Socket, address: SocketAddr) -> i
     socket.bind(&address.into())
 }
 
+/// Takes the predecessor's TCP listeners on the other addresses that the wildcard `address` covers,
+/// and lets a socket bind beside them. The kernel prefers them while any process has them open.
+pub(crate) fn take_covered_listeners(address: SocketAddr) -> io::Result<Vec<(String, Socket)>> {
+    let Registry { inherited, replaced, .. } = &mut *lock_registry();
+    let is_covered = |it: Binding| {
+        it.kind == Type::STREAM && it.address != address && covers_address(address, it.address)
+    };
+    let covered =
+        inherited.extract_if(.., |(_, it)| Binding::from_descriptor(it).is_some_and(is_covered));
+    let take_listener = |(name, descriptor): (String, OwnedFd)| {
+        replaced.extend(Binding::from_descriptor(&descriptor));
+        let socket = Socket::from(descriptor);
+        socket.set_reuse_port(true).map(|()| (name, socket))
+    };
+    covered.map(take_listener).collect()
+}
+
 /// Includes the unclaimed descriptors, which the previous configuration needs in a rollback.
 pub(super) fn list_open_descriptors() -> io::Result<(Vec<String>, Vec<Arc<Descriptor>>)> {
     let registry = lock_registry();

@@ -35,8 +35,13 @@ pub(crate) fn attach_forward_filter(socket: &Socket) -> io::Result<()> {
     attach_filter(socket, &lock_forwards().ranges)
 }
 
-/// Makes a forward's new or inherited socket follow [`update_forward_filter`].
+/// Makes a forward's new or inherited socket follow [`update_forward_filter`], and removes its mark:
+/// an answer to a client behind the tunnel must be intercepted.
 pub(crate) fn register_forward(socket: &Arc<Socket>) -> io::Result<()> {
+    // Setting a mark needs a capability.
+    if socket.mark()? != 0 {
+        socket.set_mark(0)?;
+    }
     let mut forwards = lock_forwards();
     forwards.sockets.retain(|socket| socket.strong_count() > 0);
     forwards.sockets.push(Arc::downgrade(socket));

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::RuleInputs;
 use super::state_file::StateFile;
 use crate::config::{ConfigFile, ConnectorConfig, GatewayConfig, InterceptConfig, ShopConfig};
-use crate::stored_uplinks::load_uplink_interfaces;
+use crate::stored_uplinks::{UplinkInterfaces, load_uplink_interfaces};
 
 const FILE_NAME: &str = "guard.json";
 /// The systemd units set it to a directory that does not depend on the configuration file.
@@ -22,8 +22,8 @@ pub(crate) struct GuardConfig {
     gateway: GatewayConfig,
     /// Its `prefixes` include those of `[fallback]`.
     pub(crate) intercept: Option<InterceptConfig>,
-    /// The `interface` of each of a shop's uplinks.
-    uplink_interfaces: Vec<Option<String>>,
+    #[serde(flatten)]
+    uplink_interfaces: UplinkInterfaces,
 }
 
 impl GuardConfig {
@@ -38,7 +38,7 @@ impl GuardConfig {
 
     pub(crate) fn for_connector(config: &ConnectorConfig) -> Self {
         let (gateway, intercept) = (config.gateway.clone(), config.intercept.clone());
-        Self { gateway, intercept, uplink_interfaces: Vec::new() }
+        Self { gateway, intercept, uplink_interfaces: Default::default() }
     }
 
     pub(super) fn load(config_path: &Path) -> anyhow::Result<Self> {
@@ -46,7 +46,7 @@ impl GuardConfig {
         Ok(match gateway.role {
             Role::Shop => Self::for_shop(&ShopConfig::load(config_path)?),
             Role::Connector => Self::for_connector(&ConnectorConfig::load(config_path)?),
-            Role::Hub => Self { gateway, intercept: None, uplink_interfaces: Vec::new() },
+            Role::Hub => Self { gateway, intercept: None, uplink_interfaces: Default::default() },
         })
     }
 

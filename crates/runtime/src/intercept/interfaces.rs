@@ -4,6 +4,7 @@
 //! so no route through an uplink may take a destination out of the tunnel.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use nix::net::if_::{if_indextoname, if_nametoindex};
 
@@ -14,7 +15,8 @@ use super::routing::{LOOPBACK_INDEX, MAIN_TABLE, Route};
 pub(super) struct Interfaces {
     /// Those that `[intercept]` lists.
     lans: BTreeSet<u32>,
-    /// Those that an `[[uplink]]` names, and all others that have a default route and are no LAN.
+    /// Those that an `[[uplink]]` names, and all others that are no LAN and have a default route or a
+    /// `bind_address`.
     uplinks: BTreeSet<u32>,
     with_default_route: BTreeSet<u32>,
     /// If an `[[uplink]]` has no `interface`, every interface that is no LAN can be that uplink.
@@ -40,6 +42,15 @@ impl Interfaces {
         let with_default_route = defaults.map(|route| route.interface_index).collect();
         uplinks.extend(&with_default_route - &lans);
         Self { lans, uplinks, with_default_route, has_unnamed_uplink: uplink_names.contains(&None) }
+    }
+
+    /// Makes the interface that has `address` an uplink, unless it is a LAN.
+    pub(super) fn add_uplink_with_address(&mut self, address: IpAddr, routes: &BTreeSet<Route>) {
+        let is_local = |it: &&Route| {
+            it.table == u32::from(libc::RT_TABLE_LOCAL) && it.prefix == address.into()
+        };
+        let indexes = routes.iter().filter(is_local).map(|route| route.interface_index);
+        self.uplinks.extend(indexes.filter(|it| *it != LOOPBACK_INDEX && !self.lans.contains(it)));
     }
 
     /// Whether `route` is in the main table, and certainly stays within the shop.

@@ -176,7 +176,15 @@ impl RuleInputs {
     }
 
     fn detect_interfaces(&self, routes: &BTreeSet<Route>) -> Interfaces {
-        Interfaces::detect(&self.config.interfaces, &self.uplink_interfaces, routes)
+        let uplinks = &self.uplink_interfaces;
+        let is_lan_address = |address: &std::net::IpAddr| {
+            self.shop_addresses.own_prefixes.iter().any(|it| it.contains(address))
+        };
+        let mut interfaces = Interfaces::detect(&self.config.interfaces, &uplinks.names, routes);
+        for address in uplinks.bind_addresses.iter().filter(|it| !is_lan_address(it)) {
+            interfaces.add_uplink_with_address(*address, routes);
+        }
+        interfaces
     }
 
     /// Takes the shop's LAN and the more specific local routes out of `remote_prefixes`.
@@ -198,7 +206,7 @@ impl RuleInputs {
         }
         let lan_prefixes = local_routes.iter().map(|it| it.prefix).filter(|it| it.prefix_len() > 1);
         let lan_prefixes = lan_prefixes.chain(own_prefixes.iter().copied()).collect();
-        let uplink_names = self.uplink_interfaces.iter().flatten().cloned();
+        let uplink_names = self.uplink_interfaces.names.iter().flatten().cloned();
         let mut plan = RulePlan {
             prefixes: vec![IpNet::aggregate(&prefixes)],
             local_prefixes: IpNet::aggregate(&local_prefixes),
@@ -246,7 +254,7 @@ impl RuleInputs {
         let lan_names = Vec::from_iter(lan_indexes.into_iter().filter_map(find_interface_name));
         let detected =
             interfaces.list_uplink_names().filter(|it| has_other_lan && !lan_names.contains(it));
-        detected.chain(self.uplink_interfaces.iter().flatten().cloned()).collect()
+        detected.chain(self.uplink_interfaces.names.iter().flatten().cloned()).collect()
     }
 
     /// Fills the fields of `plan` that depend on the routes through other interfaces than the uplinks.
@@ -391,7 +399,8 @@ mod tests {
         };
         let policy_key = SigningKey::from_seed([1; 32]).derive_verifying_key();
         let gateway = GatewayConfig::new(Role::Shop, "shop", policy_key);
-        let mut inputs = RuleInputs::load(&gateway, config, vec![uplink.map(str::to_owned)]);
+        let mut inputs = RuleInputs::load(&gateway, config, Default::default());
+        inputs.uplink_interfaces.names = vec![uplink.map(str::to_owned)];
         inputs.shop_addresses = ShopAddresses {
             own_prefixes: parse(&["172.16.1.0/24"]),
             shop_ranges: parse(&["172.16.0.0/22"]),

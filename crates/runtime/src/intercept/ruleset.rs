@@ -78,6 +78,7 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
         vec![format!("meta mark {TRANSIT_MARK} accept")],
         build_connector_output(inputs),
         LINK_MAINTENANCE.map(str::to_owned).into(),
+        build_for_stray_packets(inputs, plan, "meta mark set 0"),
         vec![format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} accept")],
         build_host_output(inputs),
         build_for_tunnel_prefixes("fib daddr type != local jump classify"),
@@ -235,6 +236,27 @@ fn build_connector_output(inputs: &RuleInputs) -> Vec<String> {
     FAMILIES.iter().filter(|_| inputs.role == Role::Connector).flat_map(build_rules).collect()
 }
 
+/// Applies `statement` to exempt packets for the far side of the tunnel, except those of the control
+/// channel. They are refusals for a client from there, or the kernel's answers to an exempt packet,
+/// which inherit its mark with `fwmark_reflect` or `tcp_fwmark_accept`.
+fn build_for_stray_packets(inputs: &RuleInputs, plan: &RulePlan, statement: &str) -> Vec<String> {
+    let (set, condition) = match (inputs.role, format_names(&plan.uplink_names)) {
+        (Role::Shop, Some(uplinks)) => ("tunnel", format!("oifname {uplinks}")),
+        (Role::Shop, None) => return Vec::new(),
+        _ => ("shops", "fib daddr type != local".to_owned()),
+    };
+    let priority = format_control_priority();
+    build_for_families(|header| {
+        format!(
+            "meta mark & {BYPASS_MASK} == {BYPASS_MARK} meta priority != {priority} {header} daddr @{set}_{header} {condition} {statement}"
+        )
+    })
+}
+
+fn format_control_priority() -> String {
+    format!("{:x}:{:x}", CONTROL_PRIORITY >> 16, CONTROL_PRIORITY & 0xffff)
+}
+
 /// Keeps packets for a shop's local addresses off its uplinks, whatever routes those have.
 fn build_containment(plan: &RulePlan) -> Vec<String> {
     let build_rule = |family @ Family { header, .. }: &Family| {
@@ -324,10 +346,14 @@ fn build_guard(inputs: &RuleInputs, plan: &RulePlan, lan_interfaces: &[String]) 
         let exceptions = LINK_MAINTENANCE.iter().filter(|_| hook == "output");
         let mut rules = Vec::from_iter(exceptions.map(ToString::to_string));
         if hook == "output" {
-            let priority = format!("{:x}:{:x}", CONTROL_PRIORITY >> 16, CONTROL_PRIORITY & 0xffff);
+            let priority = format_control_priority();
             rules.push(format!(
                 "meta mark & {BYPASS_MASK} == {BYPASS_MARK} meta priority {priority} accept"
             ));
+            // A destination translation comes after the chain that removes their mark.
+            if inputs.role == Role::Shop {
+                rules.extend(build_for_stray_packets(inputs, plan, REJECT));
+            }
             rules.extend([build_containment(plan), build_host_block(inputs, plan)].concat());
         }
         rules.extend(build_for_tunnel_prefixes("goto guard"));

@@ -56,7 +56,7 @@ impl Supervisor<'_> {
         workers: &[WorkerHandle],
         versions: &VersionLog,
     ) -> Option<Instant> {
-        let named = self.list_uplink_interfaces();
+        let named = self.list_uplink_interfaces().names;
         let detected = self.interception.iter().flat_map(|it| it.iter_uplink_names());
         for uplink in named.iter().flatten().chain(detected) {
             self.reverse_path_filter.loosen_filter(uplink);

@@ -130,7 +130,7 @@ impl Supervisor<'_> {
     /// Fails if this process, a successor, certainly could not carry traffic.
     pub(super) fn check_interfaces(&self) -> anyhow::Result<()> {
         let is_present = |name: &String| if_nametoindex(name.as_str()).is_ok();
-        let uplinks = self.list_uplink_interfaces();
+        let uplinks = self.list_uplink_interfaces().names;
         ensure!(
             uplinks.is_empty() || uplinks.iter().any(|it| it.as_ref().is_none_or(is_present)),
             "no `interface` of an [[uplink]] exists: {:?}",
