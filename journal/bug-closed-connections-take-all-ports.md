@@ -13,17 +13,24 @@ had shares.
 
 ## Fix
 
-TCP ports have the same shares, per server address and port. A connection that the gateway has closed first counts for 60 s
-more, unless `net.ipv4.tcp_tw_reuse` lets the kernel reuse its port.
+When eight windows of the range are full, the connector binds a port itself. Linux then replaces a connection in `TIME_WAIT`, if
+that had TCP timestamps. The connector uses only the last quarter of the range for this, because the kernel gives an explicitly
+bound port to no other program's `connect`.
 
-An explicit `bind` would let the gateway reuse such a port. That was built too, passed the case, and was removed: it needs TCP timestamps at the server,
-and the host's other programs could not connect from any port that it has bound.
+TCP ports also have the shares of UDP ports, per server address and port. A connection without timestamps that the gateway has
+closed first counts for 60 s more.
+
+## Failed attempt
+
+With the shares alone, every closed connection had to count. A busy device was then refused after about 9,900 connections,
+which was a third of what had worked before.
 
 ## Cost
 
-With Linux's default range, one device can sustain 165 such connections a second to one server instead of 470 (calculated).
-An upgrade starts the counts at zero.
+With Linux's default range and a server without timestamps, one device can sustain 165 such connections a second instead of 470
+(calculated). An upgrade starts the counts at zero.
 
 ## Tests
 
-The case, and `closed_connections_count_toward_their_server_until_time_wait_ends`.
+The case, `pool-17` for a server without timestamps, `closed_connections_count_toward_their_server_until_time_wait_ends` and
+`reusable_ports_omit_the_reserved_ones`.

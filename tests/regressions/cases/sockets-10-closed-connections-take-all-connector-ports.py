@@ -4,7 +4,7 @@ Trigger: two shops have a TCP [[forward]] to the payment server. A device in one
 short requests, one after another per thread, and closes each connection. Each leaves an ephemeral
 port of the connector in TIME_WAIT for 60 s. To save time, that host has PORT_COUNT ephemeral ports
 instead of Linux's 28,232. CONTROL=1 makes a quarter as many requests.
-Expected: the other shop's payments are answered.
+Expected: the other shop's payments are answered. So are the device's, if the server has timestamps.
 Failure: each is reset, although the device has no open connection.
 """
 
@@ -50,6 +50,8 @@ for shop in 1, 2:
         file.write(FORWARD.format(*get_forward_endpoint(shop), *PAYMENT_ENDPOINT))
 run_shell("connector-1", f"sysctl -qw net.ipv4.ip_local_port_range='32768 {32767 + PORT_COUNT}'")
 run_shell("lan-1", "sysctl -qw net.ipv4.ip_local_port_range='10000 65000'")
+HAS_TIMESTAMPS = get_option("HAS_TIMESTAMPS", 1)
+run_shell("app", f"sysctl -qw net.ipv4.tcp_timestamps={HAS_TIMESTAMPS}")
 launch_cluster()
 server = open_socket("app", socket.SOCK_STREAM, PAYMENT_ENDPOINT)
 server.listen(99)
@@ -63,7 +65,8 @@ duration_s = time.monotonic() - started_at
 time.sleep(1)
 answered_count = sum(make_payment(2) for _ in range(PAYMENT_COUNT))
 report_verdict(
-    answered_count == PAYMENT_COUNT,
+    answered_count == PAYMENT_COUNT
+    and (device_count > PORT_COUNT or IS_CONTROL or not HAS_TIMESTAMPS),
     f"{answered_count} of {PAYMENT_COUNT} payments of the other shop are answered, after the"
     f" device's {device_count} in {duration_s:.0f} s",
 )

@@ -1,7 +1,7 @@
 //! Shares the host's ephemeral ports, of which each flow without a preserved source takes one.
 //!
 //! The shares are those of the other resources: an owner may take more only while it holds less than
-//! what is free. A closed TCP connection counts for as long as `TIME_WAIT` holds its port.
+//! what is free. A closed TCP connection whose port cannot be reused counts during its `TIME_WAIT`.
 
 use std::collections::VecDeque;
 use std::hash::Hash;
@@ -43,8 +43,6 @@ struct Owner {
 
 pub(super) struct PortShares {
     limit: usize,
-    /// The value of `net.ipv4.tcp_tw_reuse` at the start.
-    reuse_mode: u8,
     owners: FxHashMap<FlowHandle, Owner>,
     owner_counts: FxHashMap<Owner, usize>,
     peer_counts: FxHashMap<(PortSpace, GatewayId), usize>,
@@ -55,10 +53,8 @@ pub(super) struct PortShares {
 impl PortShares {
     pub(super) fn new() -> Self {
         let port_count = read_ephemeral_ports().map_or(usize::from(u16::MAX), |ports| ports.len());
-        let reuse_mode = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_tw_reuse");
         Self {
             limit: port_count - port_count / RESERVE_DIVISOR,
-            reuse_mode: reuse_mode.ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0),
             owners: FxHashMap::default(),
             owner_counts: FxHashMap::default(),
             peer_counts: FxHashMap::default(),
@@ -87,10 +83,7 @@ impl PortShares {
     /// Like [`remove_flow`](Self::remove_flow), for a connection that has entered `TIME_WAIT`.
     pub(super) fn remove_flow_later(&mut self, now: Timestamp, flow: FlowHandle) {
         let Some(owner) = self.owners.remove(&flow) else { return };
-        let is_loopback =
-            matches!(owner.space, PortSpace::Tcp { server } if server.ip().is_loopback());
-        let is_reusable = self.reuse_mode == 1 || (self.reuse_mode == 2 && is_loopback);
-        if is_reusable || self.closed.len() >= MAX_CLOSED_COUNT {
+        if self.closed.len() >= MAX_CLOSED_COUNT {
             self.release_port(owner);
         } else {
             self.closed.push_back((now + TIME_WAIT, owner));
@@ -152,7 +145,7 @@ mod tests {
 
     #[test]
     fn closed_connections_count_toward_their_server_until_time_wait_ends() {
-        let mut shares = PortShares { limit: 1000, reuse_mode: 2, ..PortShares::new() };
+        let mut shares = PortShares { limit: 1000, ..PortShares::new() };
         let make_owner = |peer, server_port| Owner {
             space: PortSpace::Tcp { server: ([192, 0, 2, 1], server_port).into() },
             peer: GatewayId(peer),

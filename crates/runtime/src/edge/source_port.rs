@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use nestgate_policy::PortRange;
 use nestgate_wire::{FlowTuple, Timestamp};
+use rand::seq::IndexedRandom;
 use socket2::Socket;
 
-use crate::socket::{set_option, set_transparent};
+use crate::socket::{get_unspecified, set_option, set_transparent};
 
 /// The most ports that one `connect` tries. When `TIME_WAIT` holds most ports toward one server, a
 /// search of the whole range takes milliseconds, in which the worker forwards no voice.
@@ -18,6 +19,9 @@ const WINDOW_LENGTH: u16 = 256;
 const MAX_WINDOW_ATTEMPTS: usize = 8;
 /// The random ports tried for a device's address. With 90% of them in use, 0.1% of connections fail.
 const MAX_PORT_ATTEMPTS: usize = 64;
+/// The part of the ephemeral range in which a connection may replace one in `TIME_WAIT`. The kernel gives
+/// a port that was bound explicitly to no other program's `connect`.
+const REUSE_DIVISOR: usize = 4;
 /// From `linux/in.h`. It also applies to IPv6 sockets.
 const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
 /// The time between searches for connections outside `device_ports`. It is that of `TIME_WAIT`.
@@ -44,11 +48,18 @@ pub(super) struct SourcePorts {
     /// The first ports of the windows in the host's ephemeral range, as of the gateway's start;
     /// `None` if the range is unknown or short.
     window_starts: Option<RangeInclusive<u16>>,
+    /// The ports to bind when `TIME_WAIT` fills the ephemeral range.
+    reusable_ports: Vec<u16>,
 }
 
 impl SourcePorts {
     pub(super) fn new(excluded_ports: Vec<PortRange>) -> Self {
         let window_starts = read_port_range().and_then(|text| parse_window_starts(&text));
+        let reserved_ports = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_reserved_ports");
+        let mut reusable_ports = read_ephemeral_ports()
+            .map(|ports| list_reusable_ports(ports, &reserved_ports.unwrap_or_default()))
+            .unwrap_or_default();
+        reusable_ports.retain(|port| !excluded_ports.iter().any(|it| it.contains(*port)));
         Self {
             device_ports: 1..=u16::MAX,
             used_ports: None,
@@ -56,6 +67,7 @@ impl SourcePorts {
             scan_at: Timestamp::ZERO,
             excluded_ports,
             window_starts,
+            reusable_ports,
         }
     }
 
@@ -123,21 +135,29 @@ impl SourcePorts {
     }
 
     /// Starts a connection from an address and an ephemeral port of this host.
+    ///
+    /// One device's closed connections can keep all ports in `TIME_WAIT`. Linux lets a socket with an
+    /// explicit port replace such a connection, if that had TCP timestamps.
     pub(super) fn connect_from_host(
         &self,
         destination: SocketAddr,
         create_socket: impl Fn() -> io::Result<Socket>,
     ) -> io::Result<Socket> {
-        connect_first_available(
-            destination,
-            (0..=MAX_WINDOW_ATTEMPTS).map(|attempt| {
-                let socket = create_socket()?;
-                if attempt < MAX_WINDOW_ATTEMPTS {
-                    self.restrict_search(&socket);
-                }
-                Ok(socket)
-            }),
-        )
+        let create_reusable_socket = || -> io::Result<Socket> {
+            let socket = create_socket()?;
+            socket.set_reuse_address(true)?;
+            Ok(socket)
+        };
+        let in_windows = (0..MAX_WINDOW_ATTEMPTS)
+            .map(|_| create_reusable_socket().inspect(|socket| self.restrict_search(socket)));
+        let ports = std::iter::from_fn(|| self.reusable_ports.choose(&mut rand::rng()));
+        let bound = ports.take(MAX_PORT_ATTEMPTS).map(|port| {
+            let socket = create_reusable_socket()?;
+            socket.bind(&SocketAddr::new(get_unspecified(destination.ip()), *port).into())?;
+            Ok(socket)
+        });
+        let in_whole_range = std::iter::once_with(create_reusable_socket);
+        connect_first_available(destination, in_windows.chain(bound).chain(in_whole_range))
     }
 
     /// Restricts `socket` to a random window of the ephemeral range.
@@ -183,6 +203,18 @@ pub(super) fn read_ephemeral_ports() -> Option<RangeInclusive<u16>> {
     parse_port_range(&read_port_range()?)
 }
 
+/// The last part of `ephemeral_ports`, without those in the text of `ip_local_reserved_ports`.
+fn list_reusable_ports(ephemeral_ports: RangeInclusive<u16>, reserved_ports: &str) -> Vec<u16> {
+    let parse_range = |text: &str| {
+        let (first, last) = text.split_once('-').unwrap_or((text, text));
+        Some(first.parse::<u16>().ok()?..=last.parse().ok()?)
+    };
+    let reserved: Vec<_> = reserved_ports.trim().split(',').filter_map(parse_range).collect();
+    let count = ephemeral_ports.len() / REUSE_DIVISOR;
+    let free = ephemeral_ports.rev().filter(|port| !reserved.iter().any(|it| it.contains(port)));
+    free.take(count).collect()
+}
+
 fn read_port_range() -> Option<String> {
     std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()
 }
@@ -216,6 +248,12 @@ mod tests {
         assert_eq!(update(&mut ports, 60, &[2500]), 1500..=5000);
         assert_eq!(update(&mut ports, 120, &[]), 2500..=5000);
         assert_eq!(update(&mut ports, 180, &[]), 4000..=5000);
+    }
+
+    #[test]
+    fn reusable_ports_omit_the_reserved_ones() {
+        assert_eq!(list_reusable_ports(1..=12, "\n"), [12, 11, 10]);
+        assert_eq!(list_reusable_ports(1..=12, "8,10-11\n"), [12, 9, 7]);
     }
 
     #[test]

@@ -30,7 +30,7 @@ use super::tcp_packet::SynAck;
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
 use crate::moderator::{STREAM_BUDGET, WakeupModerator};
-use crate::socket::{set_option, to_ip_address};
+use crate::socket::{get_tcp_info, set_option, to_ip_address};
 use crate::time_budget::TimeBudget;
 
 /// Bytes per send buffer, which the kernel doubles: 2 Gbit/s at 2 ms of LAN round-trip time.
@@ -288,8 +288,14 @@ impl Streams {
         }
     }
 
-    pub(super) fn has_closed_first(&self, flow: FlowHandle) -> bool {
-        self.indexes.get(&flow).is_some_and(|&index| self.streams[index].has_closed_first)
+    /// Whether `flow` ends in a `TIME_WAIT` that no connection can replace, for lack of TCP timestamps.
+    pub(super) fn blocks_port_after_close(&self, flow: FlowHandle) -> bool {
+        /// From `linux/tcp.h`.
+        const TCPI_OPT_TIMESTAMPS: u8 = 1;
+        self.indexes.get(&flow).map(|&index| &self.streams[index]).is_some_and(|stream| {
+            stream.has_closed_first
+                && get_tcp_info(&stream.socket).tcpi_options & TCPI_OPT_TIMESTAMPS == 0
+        })
     }
 
     pub(super) fn get_local_port(&self, flow: FlowHandle) -> Option<u16> {

@@ -245,7 +245,7 @@ impl TcpProxy {
         flow: FlowHandle,
         end: Option<FlowEnd>,
     ) {
-        if end == Some(FlowEnd::Finished) && self.streams.has_closed_first(flow) {
+        if end == Some(FlowEnd::Finished) && self.streams.blocks_port_after_close(flow) {
             self.host_ports.remove_flow_later(get_time(), flow);
         } else {
             self.host_ports.remove_flow(flow);
