@@ -22,4 +22,4 @@ A gateway of an earlier release counts such a message as a malformed packet, and
 
 ## Tests
 
-`console-19`.
+`console-19` and `console-26`.

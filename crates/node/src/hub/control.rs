@@ -53,6 +53,9 @@ impl Hub {
             Message::ImpairmentReport => self.handle_impairment_report(now, index),
             Message::Report(report) => shop.handle_report(now, *report),
             Message::Events(batch) => shop.handle_events(&batch),
+            Message::RelayedVoice { connector, recent } => {
+                shop.state.monitor.record_downstream_voice(connector, recent)
+            }
             Message::Diagnostic(response) => self.diagnostics.handle_response(shop.key, response),
             Message::Call(call) => shop.state.monitor.handle_call(&shop.name, &call),
             message => self.policy.handle_transfer(
