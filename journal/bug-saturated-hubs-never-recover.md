@@ -36,11 +36,17 @@ No byte is lost from the first row on. The last row is for slower hubs. At 4%, t
 any change decides whether they saturate again after the crash. At 3%, and with 200 shops at 12%, calls alone exceed the
 hubs, and all bytes arrive after the traffic's end.
 
-## Open
+## At 2% of a core
 
-At 2% (`storm-2`), 132 flows still had no progress for 10 s. The shops replaced 40 handshakes a second, of which under a fifth
-got an answer. Through a saturated hub, an elastic handshake now assumes an RTT of 0.8 s, which left 69 flows. A backoff
-between replacements is the next thing to try.
+With that speed (`storm-2`), 132 flows still had no progress for 10 s. Through a saturated hub, an elastic handshake now
+assumes an RTT of 0.8 s, which left 69 flows. Later changes made the case pass, but only by chance: with lower minimum rates
+it failed on eight of eight seeds. Hubs still dropped all video and bulk 50 s after the traffic's end, for two reasons:
+
+- A hub sent a shop its limits only in answer to video or bulk that it had read. Once it dropped all of that, the limits
+  expired, and one shop sent 220 kB/s. The saturation notice now carries them. Six of the eight seeds still failed.
+- Video and bulk had one iteration in eight, but no budget limits the time in which an urgent iteration sends. The hub could
+  not even drop them as fast as handshakes arrived. They now also have an iteration every 12 ms. No seed loses a byte, and
+  the hubs carry 3.9 to 8.2 Mbit/s instead of 0.6 to 2.9.
 
 ## Failed attempts
 
@@ -56,4 +62,5 @@ Shops of earlier releases ignore the notice.
 
 ## Tests
 
-`storm-1` and `scenarios/overload/saturated-hubs.toml`.
+`storm-1`, `storm-2`, `scenarios/overload/saturated-hubs.toml` and
+`long_urgent_iterations_leave_elastic_input_an_eighth_of_the_time`.

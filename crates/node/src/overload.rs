@@ -7,6 +7,7 @@
 
 mod onset_filter;
 mod queue_filter;
+mod saturation_backoff;
 mod sender_rates;
 
 use std::num::NonZero;
@@ -17,6 +18,7 @@ use nestgate_wire::{Class, DropCause, PacketCounts, PathSignal, RateLimits, Time
 
 use self::onset_filter::OnsetFilter;
 use self::queue_filter::QueueFilter;
+use self::saturation_backoff::SaturationBackoff;
 use self::sender_rates::SenderRates;
 use crate::ReceivedPacket;
 use crate::input_wait::{INTERVAL as UPDATE_INTERVAL, InputWait};
@@ -81,6 +83,8 @@ const RATE_NOISE: f64 = 0.1;
 /// No session stalls: these are 64 and 256 kbit/s.
 const MIN_BULK_RATE: f64 = 8e3;
 const MIN_VIDEO_RATE: f64 = 32e3;
+/// A [`SaturationBackoff`] leaves each class one packet per second.
+const MIN_BACKOFF_RATE: f64 = 1500.0;
 /// A limit stays below this multiple of its class's whole rate, so that it binds again soon.
 const MAX_HEADROOM: f64 = 2.0;
 /// Above this multiple, a limit slows no sender.
@@ -184,6 +188,7 @@ pub(crate) struct LegLimiter {
     /// Whether the previous update sent the far worker a delay above `IDLE_DELAY`.
     has_reported_delay: bool,
     saturation: OnsetFilter,
+    backoff: SaturationBackoff,
     /// What remains of `VIDEO_RECURRENCE_COUNT`.
     video_recurrence_count: u32,
     /// The least queue delay that a packet of this interval found on the leg.
@@ -268,7 +273,9 @@ impl LegLimiter {
             }
             Class::Payment | Class::Voice | Class::Video => return Ok(()),
         };
-        let is_exempt = class.byte_count <= exempt_byte_count || length <= MAX_EXEMPT_LENGTH;
+        // The packet's own bytes do not count: at the minimum rate they exceed `exempt_byte_count`.
+        let is_exempt =
+            class.byte_count <= exempt_byte_count + length || length <= MAX_EXEMPT_LENGTH;
         let fraction =
             if is_realtime { EXEMPT_REALTIME_SHARE_FRACTION } else { EXEMPT_SHARE_FRACTION };
         if !is_exempt
@@ -315,7 +322,7 @@ impl LegLimiter {
             Message::InputDelay { micros: sample.delay.as_micros() as u32 }.send_on(path);
         }
         if path.is_suspect() {
-            self.min_path_delay = None;
+            self.min_path_delay = Some(0.0);
         }
         self.end_interval(now, sample);
     }
@@ -324,7 +331,10 @@ impl LegLimiter {
         let own_delay = sample.delay.as_secs_f64();
         let peer_delay =
             if now < self.peer_delay_expires_at { self.peer_delay.as_secs_f64() } else { 0.0 };
-        let leg_delay = self.min_path_delay.take().unwrap_or_default();
+        // At low rates some intervals have no packet. They neither end a delay nor start a limit.
+        let max_idle_delay = self.bulk.limit.map_or(self.baseline_delay, |_| f64::INFINITY);
+        let idle_delay = self.queue_filter.get_queue_delay().min(max_idle_delay);
+        let leg_delay = self.min_path_delay.take().unwrap_or(idle_delay);
         // A video limit can itself keep the rate this low, while the leg's queue drains.
         if sample.rate < MIN_LEG_CAPACITY && self.video_recurrence_count == 0 {
             self.baseline_delay = leg_delay;
@@ -343,8 +353,20 @@ impl LegLimiter {
         self.update_limits(sample.interval, worker_delay.max(leg_delay));
         let is_recurring = self.saturation.is_recurring(now);
         let max_delay = if is_recurring { RECURRING_SATURATION_DELAY } else { SATURATION_DELAY };
-        if self.saturation.record_sample(now, worker_delay >= max_delay) {
-            self.set_minimum_limits();
+        let is_saturated = self.saturation.record_sample(now, worker_delay >= max_delay);
+        if is_saturated {
+            self.backoff.record_saturation(sample.interval, worker_delay >= SATURATION_DELAY);
+        } else {
+            self.backoff.record_recovery(sample.interval);
+        }
+        match self.backoff.get_factor().or(is_saturated.then_some(1.0)) {
+            Some(factor @ ..=1.0) => self.set_minimum_limits(factor),
+            Some(factor) => {
+                let limit = self.video.limit.unwrap_or(f64::INFINITY);
+                self.video.limit = Some(limit.min(factor * MIN_VIDEO_RATE));
+                self.bulk.limit = Some(MIN_BULK_RATE);
+            }
+            None => {}
         }
         tracing::trace!(
             ?delays,
@@ -357,11 +379,11 @@ impl LegLimiter {
 
     /// Overrides the controller, which would raise a limit whenever a long queue shrinks, or accept
     /// that queue as baseline.
-    fn set_minimum_limits(&mut self) {
+    fn set_minimum_limits(&mut self, factor: f64) {
         for (class, min_rate) in
             [(&mut self.video, MIN_VIDEO_RATE), (&mut self.bulk, MIN_BULK_RATE)]
         {
-            class.limit = Some(min_rate);
+            class.limit = Some((factor * min_rate).max(MIN_BACKOFF_RATE));
             class.full_rate = class.rate;
         }
         self.baseline_delay = 0.0;
@@ -384,8 +406,9 @@ impl LegLimiter {
                 + overflow_fraction);
         self.video.end_interval(interval);
         self.bulk.end_interval(interval);
-        self.baseline_delay = self.baseline_delay.min(delay);
-        let delay = delay - self.baseline_delay;
+        // A peak of the noise estimate lowers `delay` too, and must not lower the baseline for good.
+        self.baseline_delay = self.baseline_delay.min(delay.max(self.queue_filter.get_raw_delay()));
+        let delay = (delay - self.baseline_delay).max(0.0);
         let rise = delay - std::mem::replace(&mut self.previous_delay, delay) + dropped_time;
         let target = self.bulk.limit.map_or(TARGET_DELAY, |limit| {
             (TARGET_DELAY - TARGET_SLOPE * (limit / REFERENCE_RATE).ln())
@@ -559,7 +582,7 @@ mod tests {
                     .record_signal(&PathSignal { queue_delay: 0.05, ..PathSignal::default() });
             }
             let length = (CAPACITY * UPDATE_INTERVAL.as_secs_f64()) as usize;
-            model.limiter.record_packet(0, Class::Video, length);
+            model.limiter.record_packet(0, Class::Video, 2 * length);
             assert_eq!(
                 model.limiter.admit_packet(0, Class::Video, false, length).is_err(),
                 expected
@@ -655,6 +678,36 @@ mod tests {
             assert!(!is_limited(1e5, input_delay, leg_delay));
             assert!(is_limited(CAPACITY, input_delay, leg_delay));
         }
+    }
+
+    #[test]
+    fn lasting_delay_is_accepted_although_intervals_at_the_minimum_rate_have_no_packet() {
+        let (mut worker, mut limiter) = (WorkerDelay::default(), LegLimiter::default());
+        let (mut credit, mut limited_count, mut longest_drop_count, mut drop_count) =
+            (0.0, 0, 0, 0);
+        for index in 1..=1000 {
+            let now = Timestamp::ZERO + UPDATE_INTERVAL * index;
+            let queue_delay = if index > 100 { 0.014 } else { 0.0 };
+            let jitter = if index % 500 < 3 { 0.01 } else { 0.0 };
+            let signal = PathSignal { sample_interval: 0.02, ..PathSignal::default() };
+            limiter.record_signal(&PathSignal { queue_delay, jitter, ..signal });
+            credit += limiter.video.limit.unwrap_or(1e6).min(1e6) * UPDATE_INTERVAL.as_secs_f64();
+            while credit >= 1400.0 {
+                credit -= 1400.0;
+                worker.record_bytes(1400);
+                limiter.record_packet(0, Class::Video, 1400);
+                let is_dropped = limiter.admit_packet(0, Class::Video, false, 1400).is_err();
+                drop_count = if is_dropped { drop_count + 1 } else { 0 };
+                longest_drop_count = drop_count.max(longest_drop_count);
+            }
+            limiter.end_interval(now, worker.poll_sample(now).unwrap());
+            limited_count += usize::from(limiter.video.limit.is_some());
+        }
+        assert!(
+            (1..300).contains(&limited_count),
+            "video was limited in {limited_count} intervals"
+        );
+        assert!(longest_drop_count < 10, "{longest_drop_count} packets in a row were dropped");
     }
 
     #[test]

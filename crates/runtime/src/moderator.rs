@@ -19,6 +19,15 @@ pub(crate) const RECEIVE_STEP_COUNT: u32 = 2;
 /// While urgent packets are left waiting, this many iterations in a row take no video or bulk. The
 /// next one does, because anybody can send packets that claim to be urgent.
 const MAX_URGENT_ONLY_ITERATIONS: u32 = 7;
+/// Nor do they last longer than this, because no budget limits the time in which they send.
+const MAX_URGENT_ONLY_TIME: Duration =
+    RECEIVE_BUDGET.saturating_mul(MAX_URGENT_ONLY_ITERATIONS + 1);
+/// Under a CPU quota, an iteration offers video and bulk at least the CPU time of the urgent work
+/// since their previous turn, divided by this.
+const URGENT_WEIGHT: u32 = 10;
+/// After this much of that work, none interrupts video, bulk and the timers. Under a small quota, each
+/// interruption can take a whole period, and an iteration would last seconds.
+const MAX_URGENT_CPU_TIME: Duration = Duration::from_millis(3);
 /// The time after which an iteration gives no more turns to the streams of one priority.
 pub const STREAM_BUDGET: Duration = Duration::from_micros(800);
 /// The least time between the iterations of a loaded worker.
@@ -57,9 +66,15 @@ pub struct WakeupModerator {
     average_work: Duration,
     fast_stream_until: Timestamp,
     urgent_only_count: u32,
+    /// The start of the latest iteration that took video and bulk.
+    admitted_at: Timestamp,
     slice_end: Timestamp,
     /// The fraction of a core that the CPU quota leaves to the worker.
     core_fraction: f64,
+    /// Under that quota, the CPU time of urgent work since video and bulk were last admitted.
+    urgent_time: Duration,
+    /// The budget that this time has earned them for the present iteration.
+    earned_time: Duration,
 }
 
 impl WakeupModerator {
@@ -71,8 +86,11 @@ impl WakeupModerator {
             average_work: Duration::ZERO,
             fast_stream_until: Timestamp::ZERO,
             urgent_only_count: 0,
+            admitted_at: now,
             slice_end: now,
             core_fraction: 1.0,
+            urgent_time: Duration::ZERO,
+            earned_time: Duration::ZERO,
         }
     }
 
@@ -91,9 +109,15 @@ impl WakeupModerator {
 
     /// Returns whether this iteration takes video and bulk, after its urgent input.
     pub fn admit_elastic_input(&mut self, has_urgent_backlog: bool) -> bool {
-        let is_admitted =
-            !has_urgent_backlog || self.urgent_only_count == MAX_URGENT_ONLY_ITERATIONS;
+        let is_admitted = !has_urgent_backlog
+            || self.urgent_only_count == MAX_URGENT_ONLY_ITERATIONS
+            || self.started_at - self.admitted_at >= MAX_URGENT_ONLY_TIME
+            || self.is_elastic_overdue();
         self.urgent_only_count = if is_admitted { 0 } else { self.urgent_only_count + 1 };
+        if is_admitted {
+            self.admitted_at = self.started_at;
+            self.earned_time = std::mem::take(&mut self.urgent_time) / URGENT_WEIGHT;
+        }
         is_admitted
     }
 
@@ -102,9 +126,18 @@ impl WakeupModerator {
         self.core_fraction = core_count.map_or(1.0, |count| count.min(1.0));
     }
 
-    /// Shortens `budget` so that the work and the following wait for the quota take that long.
+    pub(crate) fn has_cpu_quota(&self) -> bool {
+        self.core_fraction < 1.0
+    }
+
+    pub(crate) fn record_urgent_time(&mut self, cpu_time: Duration) {
+        self.urgent_time += cpu_time;
+    }
+
+    /// Shortens `budget` so that the work and the following wait for the quota take that long,
+    /// unless urgent work would then leave video and bulk less than their share.
     pub(crate) fn scale_budget(&self, budget: Duration) -> Duration {
-        budget.mul_f64(self.core_fraction)
+        self.earned_time.clamp(budget.mul_f64(self.core_fraction), budget)
     }
 
     /// Records that the urgent input has been served.
@@ -113,7 +146,11 @@ impl WakeupModerator {
     }
 
     pub(crate) fn is_time_slice_over(&self, now: Timestamp) -> bool {
-        now >= self.slice_end
+        now >= self.slice_end && !self.is_elastic_overdue()
+    }
+
+    fn is_elastic_overdue(&self) -> bool {
+        self.urgent_time >= MAX_URGENT_CPU_TIME
     }
 
     /// Records that one stream has filled a whole turn. A long cycle would limit it to one socket
@@ -189,6 +226,28 @@ mod tests {
             assert!(expected_batch.contains(&batch_time.as_micros()), "{batch_time:?}");
             moderator.record_fast_stream();
             assert_eq!(moderator.get_length(), CYCLE_LENGTH.time.start);
+        }
+    }
+
+    #[test]
+    fn long_urgent_iterations_leave_elastic_input_an_eighth_of_the_time() {
+        let mut moderator = WakeupModerator::new(Timestamp::ZERO);
+        let admitted = (1..=80).filter(|&index| {
+            moderator.start(Timestamp::ZERO + 4 * RECEIVE_BUDGET * index);
+            moderator.admit_elastic_input(true)
+        });
+        assert_eq!(admitted.count(), 40);
+    }
+
+    #[test]
+    fn urgent_work_under_a_quota_earns_elastic_work_an_uninterrupted_turn() {
+        for (urgent_micros, expected_micros, is_overdue) in [(100, 60, false), (4000, 400, true)] {
+            let mut moderator = WakeupModerator::new(Timestamp::ZERO);
+            moderator.set_cpu_quota(Some(0.04));
+            moderator.record_urgent_time(Duration::from_micros(urgent_micros));
+            assert_eq!(moderator.is_time_slice_over(Timestamp::ZERO), !is_overdue);
+            assert!(moderator.admit_elastic_input(is_overdue));
+            assert_eq!(moderator.scale_budget(RECEIVE_BUDGET).as_micros(), expected_micros);
         }
     }
 

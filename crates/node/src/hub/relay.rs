@@ -134,7 +134,7 @@ impl Hub {
             for index in self.shops.list_indexes() {
                 let tunnel = &self.shops.peers[index].tunnel;
                 if tunnel.iter_paths().any(|(_, path)| is_recently_used(now, path)) {
-                    self.shops.schedule_peer(index).tunnel.announce_saturation(now);
+                    self.send_saturation_notice(now, index);
                 }
             }
         }
@@ -143,6 +143,23 @@ impl Hub {
             if let Some(path) = leg.tunnel.get_path_mut(0) {
                 leg.state.limiter.update(now, sample, path);
                 table.work_queue.set_timer(index, path.poll_timeout());
+            }
+        }
+    }
+
+    /// The notice carries the shop's rate limits. They otherwise answer its video and bulk, all of
+    /// which a saturated hub may drop unread, and an unlimited shop would keep that queue.
+    fn send_saturation_notice(&mut self, now: Timestamp, index: usize) {
+        let shop = self.shops.schedule_peer(index);
+        shop.tunnel.announce_saturation(now);
+        let (shop_id, query) = (shop.key, &shop.state.query);
+        for &(connector, _) in
+            query.connectors.iter().filter(|watched| watched.1 && query.attach_counter.is_some())
+        {
+            let leg = self.connectors.find_leg(connector, shop_id);
+            let limiter = leg.map(|leg| &self.connectors.table.peers[leg].state.limiter);
+            if let Some(limits) = limiter.and_then(|limiter| limiter.get_limits()) {
+                Message::RateLimits { connector, limits }.send(&mut shop.tunnel);
             }
         }
     }

@@ -6,6 +6,9 @@ use nestgate_wire::Timestamp;
 
 /// The consecutive samples after which a condition counts: 200 ms, or two normal pauses.
 const ONSET_COUNT: u32 = 10;
+/// A starved worker takes only a few samples a second. For it, this many suffice if they span this time.
+const MIN_ONSET_COUNT: u32 = 3;
+const ONSET_TIME: Duration = Duration::from_millis(400);
 /// For this long afterwards it counts at once. Senders resume with a backlog, and would otherwise
 /// queue seconds of work at the rate of their links.
 const RECURRENCE_TIME: Duration = Duration::from_secs(10);
@@ -13,6 +16,7 @@ const RECURRENCE_TIME: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct OnsetFilter {
     sample_count: u32,
+    first_sample_at: Timestamp,
     recurs_until: Timestamp,
 }
 
@@ -20,7 +24,12 @@ impl OnsetFilter {
     /// Returns whether the condition is present and counts.
     pub(super) fn record_sample(&mut self, now: Timestamp, is_present: bool) -> bool {
         self.sample_count = if is_present { self.sample_count.saturating_add(1) } else { 0 };
-        if self.sample_count >= ONSET_COUNT {
+        if self.sample_count == 1 {
+            self.first_sample_at = now;
+        }
+        let has_lasted =
+            self.sample_count >= MIN_ONSET_COUNT && now - self.first_sample_at >= ONSET_TIME;
+        if self.sample_count >= ONSET_COUNT || has_lasted {
             self.recurs_until = now + RECURRENCE_TIME;
         }
         is_present && self.is_recurring(now)
@@ -35,6 +44,15 @@ impl OnsetFilter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn few_samples_count_if_they_span_a_long_time() {
+        let mut filter = OnsetFilter::default();
+        let results = [0, 300, 600].map(|millis| {
+            filter.record_sample(Timestamp::ZERO + Duration::from_millis(millis), true)
+        });
+        assert_eq!(results, [false, false, true]);
+    }
 
     #[test]
     fn short_condition_counts_only_soon_after_a_lasting_one() {

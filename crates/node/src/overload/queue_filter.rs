@@ -46,6 +46,11 @@ impl QueueFilter {
         self.hold_time = HOLD_TIME;
     }
 
+    /// The least delay in the latest report, with its noise.
+    pub(super) fn get_raw_delay(&self) -> f64 {
+        self.previous_delay
+    }
+
     /// The delay that two consecutive reports have shown, less the noise.
     pub(super) fn get_queue_delay(&self) -> f64 {
         self.queue_delay

@@ -105,6 +105,8 @@ impl EventLoop {
         applications: &mut impl Applications<G>,
         sink: &mut EventSink<'_>,
     ) {
+        // The wall clock would include the time for which the kernel enforces the quota.
+        let start_cpu_time = self.moderator.has_cpu_quota().then(read_cpu_time);
         self.receive_packets(gateway, Priority::Urgent, RECEIVE_BUDGET);
         // Datagrams reach their applications before any stream is served.
         sink.handle_events(gateway, applications);
@@ -112,6 +114,9 @@ impl EventLoop {
         gateway.advance_urgent(get_time());
         self.tunnels.transmit_early(gateway, self.poll.registry());
         residence::record_departures();
+        if let Some(start_cpu_time) = start_cpu_time {
+            self.moderator.record_urgent_time(read_cpu_time().saturating_sub(start_cpu_time));
+        }
         self.moderator.start_time_slice(get_time());
     }
 
