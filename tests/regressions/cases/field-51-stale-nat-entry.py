@@ -22,7 +22,7 @@ from harness.single_shop import (
 from harness.sockets import open_socket, start_socket_thread
 
 PORTS = {"RTP": 16384, "SIP": 5060, "routed UDP": 4500, "RTP with static NAT": 16400}
-MIN_SHARE = 0.92
+MIN_SHARE, MIN_SENT_COUNT = 0.92, 495
 
 
 def start_udp_echo(port):
@@ -38,11 +38,12 @@ def start_flow(source_port, port):
     client, send_times, arrival_times = open_socket("lan", bind=(LAN_ADDRESS, source_port)), [], []
 
     def send_datagrams():
+        first_time = time.monotonic()
         while True:
             send_times.append(time.monotonic())
             with contextlib.suppress(OSError):
                 client.sendto(bytes(172), (SERVER_ADDRESS, port))
-            time.sleep(0.02)
+            time.sleep(max(0, first_time + 0.02 * len(send_times) - time.monotonic()))
 
     def receive_answers():
         while True:
@@ -57,7 +58,7 @@ def compute_answered_share(send_times, arrival_times):
     sent_count, answered_count = (
         sum(time_s > start_time for time_s in times) for times in (send_times, arrival_times)
     )
-    return round(answered_count / sent_count, 2)
+    return round(answered_count / max(sent_count, MIN_SENT_COUNT), 2)
 
 
 build_single_shop()

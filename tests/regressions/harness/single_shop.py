@@ -82,7 +82,12 @@ def start_single_shop():
 def wait_until_connected():
     """Starts an echo server at PAYMENT_ENDPOINT, and waits until the LAN reaches it."""
     start_echo_server("app", PAYMENT_ENDPOINT)
-    # The shop would count a probe that gives up during its start as a failed payment.
-    seconds = wait_until(lambda: is_echoed("lan", PAYMENT_ENDPOINT, timeout=10), 15)
+
+    def is_echoed_in_time():
+        # The shop would count a probe that gives up during its start as a failed payment.
+        start_time = time.monotonic()
+        return is_echoed("lan", PAYMENT_ENDPOINT, timeout=10) and time.monotonic() < start_time + 1
+
+    seconds = wait_until(is_echoed_in_time, 15)
     assert seconds is not None, "set-up failed: no tunnel"
     time.sleep(1)

@@ -296,8 +296,17 @@ pub(crate) fn run_etcdctl(
     directory: &str,
     arguments: &str,
 ) -> Result<(), String> {
+    run_etcdctl_with_certificate(fixture, "etcd/client", directory, arguments)
+}
+
+fn run_etcdctl_with_certificate(
+    fixture: &Fixture,
+    certificate_directory: &str,
+    directory: &str,
+    arguments: &str,
+) -> Result<(), String> {
     let mut command = Command::new("etcdctl");
-    command.current_dir(fixture.get_path("etcd/client")).args(arguments.split(' '));
+    command.current_dir(fixture.get_path(certificate_directory)).args(arguments.split(' '));
     command.args(["--cacert=etcd-ca.pem", "--cert=etcd.pem", "--key=etcd.key", "--endpoints"]);
     command.arg(get_member_address(fixture, 1).to_string());
     if let Ok(login) = fs::read_to_string(fixture.get_path(directory).join("etcd.login")) {
@@ -339,6 +348,14 @@ fn hub_credentials_change_neither_the_state_nor_the_cluster() {
         let message = run_etcdctl(&fixture, "hub-1", arguments).unwrap_err();
         assert!(message.contains("permission denied"), "{arguments}: {message}");
     }
+    let delete_policy_as_hub = || {
+        let arguments = "--command-timeout=2s del /nestgate/state/policy";
+        let message =
+            run_etcdctl_with_certificate(&fixture, "hub-1", "hub-1", arguments).unwrap_err();
+        assert!(!message.contains("no such file"), "{message}");
+        fixture.assert_output("policy show", 0, "[[hub]]");
+    };
+    delete_policy_as_hub();
     for key in ["enrollments/other", "acknowledgements/other", "state/enrollment"] {
         run_etcdctl(&fixture, "hub-1", &format!("put /nestgate/{key} malformed")).unwrap();
     }
@@ -346,6 +363,7 @@ fn hub_credentials_change_neither_the_state_nor_the_cluster() {
     wait_for_version(&fixture.start_client("hub-2", 1)[0], 1);
     fs::remove_file(fixture.get_path("hub-1/etcd.login")).unwrap();
     run_etcdctl(&fixture, "hub-1", "get /nestgate/state/policy").unwrap_err();
+    delete_policy_as_hub();
 
     let can_reach_peer_port = |name| is_certificate_accepted(&fixture, name, 1);
     assert!(can_reach_peer_port("etcd/member-1/peer") && !can_reach_peer_port("hub-1/etcd"));
