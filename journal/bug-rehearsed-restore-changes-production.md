@@ -13,10 +13,15 @@ The operator's copies of the policy and the inventory belonged to the key, and n
 
 ## Fix
 
-`store.location` names the store of the copies. A store that shares no endpoint or path with it gets a subdirectory. The
-command cannot know whether that store is a rehearsal or production's successor, so the subdirectory takes the first store's
-copies whenever those have changed, and nothing flows back. A store's own identifier cannot serve, as a real restore changes it.
+A command refuses to sign for a restored store while the `operator.toml` beside the key names another store. A rehearsal that
+edits that file itself is exactly a real restore on new machines, and still counts as one.
+
+## Failed attempt
+
+Commit `76114a94` gave each further store's copies a subdirectory, which started from the first store's. After production
+had moved once, a restore at a third location then started from stale copies, and undid a revocation. An independent model
+tester found that (`audit-2`). No rule can tell which of two stores is production, so there is one set of copies again.
 
 ## Tests
 
-`drill-1`.
+`drill-1`, `audit-2`.

@@ -21,7 +21,6 @@ mod acknowledgements;
 mod backend;
 mod claim;
 mod client;
-mod copy_directory;
 mod directory;
 mod disk;
 mod enrolled_inventory;
@@ -39,6 +38,7 @@ mod salvage;
 mod signed_inventory;
 #[cfg(test)]
 mod tests;
+mod verified_inventory;
 
 use std::path::PathBuf;
 use std::sync::Mutex;
@@ -99,7 +99,7 @@ pub struct Store {
 impl Store {
     /// Reads the operator's credentials. It does not contact the store yet.
     pub fn open_as_operator(config: &OperatorConfig) -> anyhow::Result<Self> {
-        let copy_path = copy_directory::select_copy_directory(config).join(INVENTORY_COPY_NAME);
+        let copy_path = config.signing_key_file.with_file_name(INVENTORY_COPY_NAME);
         Ok(Self { is_operator: true, ..Self::open(&config.store, config.policy_key, copy_path)? })
     }
 

@@ -7,6 +7,7 @@ mod explain;
 mod gateway_changes;
 mod init;
 mod policy;
+mod rehearsal;
 mod rollout;
 mod rotation;
 mod shop_arguments;
@@ -60,7 +61,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 #[derive(clap::Args)]
 pub(crate) struct OperatorArguments {
     /// The operator's configuration file.
-    #[arg(long, global = true, value_name = "FILE", default_value = "operator.toml")]
+    #[arg(long, global = true, value_name = "FILE", default_value = rehearsal::DEFAULT_CONFIG_NAME)]
     config: PathBuf,
 }
 
@@ -77,6 +78,7 @@ impl Operator {
     }
 
     fn read_signing_key(&self) -> anyhow::Result<SigningKey> {
+        rehearsal::reject_rehearsal(&self.config, &self.store)?;
         let key_file = &self.config.signing_key_file;
         let key: SigningKey = read_key_file(key_file)?;
         let (public_key, current_key) = (key.derive_verifying_key(), self.read_current_key()?);

@@ -14,7 +14,7 @@ use nestgate_policy::VerifyingKey;
 use super::disk::get_file_identity;
 use super::inventory_patch::InventoryCache;
 use super::rollback::PROOF_HEADER;
-use super::signed_inventory::VerifiedInventory;
+use super::verified_inventory::VerifiedInventory;
 use super::{
     INVENTORY_COPY_NAME, Inventory, Store, decode_record, encode_record, replace_file, split_record,
 };

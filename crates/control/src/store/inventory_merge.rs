@@ -17,7 +17,7 @@ use tracing::warn;
 pub(super) use self::tokens::DerivedChanges;
 use self::tokens::TokenHistory;
 use super::inventory::GatewayConflict;
-use super::signed_inventory::InventorySignature;
+use super::verified_inventory::InventorySignature;
 use super::{Identity, Inventory, InventoryShop, encode_record};
 
 const LOG_LABEL: &[u8] = b"nestgate inventory changes v3";

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::backend::Precondition;
 use super::inventory_merge::ChangeLog;
-use super::signed_inventory::{InventorySignature, VerifiedInventory};
+use super::verified_inventory::{InventorySignature, VerifiedInventory};
 use super::{
     BASE_PREFIX, INVENTORY_KEY, Inventory, InventoryShop, Store, decode_record, encode_record,
     split_record,

@@ -13,7 +13,7 @@ use super::claim::{Claims, merge_claims};
 use super::inventory_merge::ChangeLog;
 use super::policies::HISTORY_PREFIX;
 use super::rollback::PROOF_KEY;
-use super::signed_inventory::VerifiedInventory;
+use super::verified_inventory::VerifiedInventory;
 use super::{POLICY_KEY, Store, retry_swap};
 
 /// The most policy versions that are saved. If the store has lost more, it counts as restored.

@@ -415,7 +415,7 @@ fn revocation_that_restores_the_signed_value_overrides_a_lost_token() {
 }
 
 /// Writes `inventory` as the proof, with a claim of the token with `seed`, as a stolen hub can.
-fn present_claim(hub: &Store, inventory: &signed_inventory::VerifiedInventory, seed: u8) {
+fn present_claim(hub: &Store, inventory: &verified_inventory::VerifiedInventory, seed: u8) {
     let mut proof = inventory.clone();
     let claim = Claim::new(&SigningKey::from_seed([seed; 32]), create_device_key(seed));
     proof.claims.insert(claim.token_key, claim);
@@ -619,6 +619,21 @@ fn claim_in_a_proof_needs_its_tokens_signature() {
     let expected = [Identity::Enrolled(create_device_key(0))];
     let new_operator = Store { is_operator: true, ..open_store(&directory, "new-operator") };
     assert_eq!(list_identities(&new_operator), expected);
+}
+
+#[test]
+fn proof_with_the_log_of_another_inventory_changes_no_shop() {
+    let directory = TempDir::new().unwrap();
+    let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+    apply_event(&first, ShopEvent::Import);
+    let mut proof = Arc::unwrap_or_clone(first.read_inventory_state().unwrap().verified);
+    change_inventory(&first, |inventory| inventory.shops[0].group = "current".to_owned());
+    let roll_back = take_snapshot(&directory);
+    change_inventory(&first, |inventory| inventory.shops[0].group = "lost".to_owned());
+    proof.change_log = first.read_inventory_state().unwrap().verified.change_log.clone();
+    roll_back();
+    second.write_inventory_proof(&proof).unwrap();
+    assert_eq!(second.read_inventory().unwrap().shops[0].group, "current");
 }
 
 #[test]

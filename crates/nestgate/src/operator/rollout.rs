@@ -144,18 +144,19 @@ pub(super) fn stage_policy(
         canary_names,
         allow_denials: arguments.allow_denials,
     };
-    let reason = watch.wait_for_regression(&sampler, arguments.watch);
+    let mut reason = watch.wait_for_regression(&sampler, arguments.watch);
     let deadline = Instant::now() + DECISION_TIMEOUT;
-    let reason = match reason {
-        None => retry_read(
-            || Instant::now() >= deadline,
-            || wait_for_connectors(operator, &sampler, watch.version),
-        )?,
-        reason => reason,
-    };
+    let mut is_decided = reason.is_some();
     let mut last_message = String::new();
     loop {
-        match apply_decision(operator, &staged, reason.as_deref()) {
+        let mut finish_push = || {
+            if !is_decided {
+                reason = wait_for_connectors(operator, &sampler, watch.version)?;
+                is_decided = true;
+            }
+            apply_decision(operator, &staged, reason.as_deref())
+        };
+        match finish_push() {
             Err(error) if !error.is::<StaleVersion>() && Instant::now() < deadline => {
                 let message = format!("{error:#}");
                 if std::mem::replace(&mut last_message, message) != last_message {
