@@ -17,11 +17,7 @@ A flow's record now says whether the far application reset it after this end's l
 That is a failed payment. A series of those ends when a connection with an answer finishes normally, or when bytes
 arrive and no such reset follows for 10 s.
 
-## What remains
-
-A clean close after a request looks like the end of a TLS session, and is not counted. A server that completes
-handshakes and then hangs fails each payment after 10 s, but the next handshake ends the series, so the shop is
-`degraded` and not `failing`.
+[A state for each connection](bug-payments-are-judged-by-class-totals.md) has since replaced these rules.
 
 ## Cost
 
@@ -29,4 +25,4 @@ None.
 
 ## Tests
 
-`upgrade-9`, `handshakes_hide_no_aborted_payments_and_an_answer_ends_the_series`.
+`upgrade-9`, `handshakes_hide_no_failed_payments`.

@@ -10,6 +10,7 @@ mod handover;
 mod held_packets;
 mod interface;
 mod moved_flows;
+mod payments;
 mod peer;
 mod queued_packets;
 mod refusal_log;
@@ -53,6 +54,7 @@ use self::routed::RoutedState;
 pub(crate) use self::tracker::FragmentTable;
 use crate::message::ShopProfile;
 use crate::path_rules::make_path_rules;
+use crate::payment_monitor::PaymentMonitor;
 use crate::work_queue::WorkQueue;
 use crate::{Event, FlowHandle};
 
@@ -82,6 +84,7 @@ pub(crate) struct SessionTable<State> {
     /// A connector's roster.
     pub(crate) roster: Option<Arc<Roster>>,
     pub(crate) calls: CallTable,
+    pub(crate) payments: PaymentMonitor,
     routed: RoutedState,
     moved_flows: MovedFlows,
     reopenings: Reopenings,
@@ -123,6 +126,7 @@ impl<State> SessionTable<State> {
             realtime_packet_count: 0,
             roster: None,
             calls: CallTable::default(),
+            payments: PaymentMonitor::default(),
             routed: RoutedState::default(),
             moved_flows: MovedFlows::default(),
             reopenings: Reopenings::default(),

@@ -111,7 +111,7 @@ pub struct TrafficReport {
     pub host_problem: Option<HostProblem>,
     /// Payment connections that failed or got no answer.
     pub failed_payment_count: u64,
-    /// Those since the last byte that a payment connection received.
+    /// Those since the last successful payment.
     pub consecutive_payment_failures: u32,
     /// Whether a payment has failed in the last minute.
     pub has_recent_payment_failure: bool,
@@ -135,6 +135,17 @@ pub struct TrafficReport {
     /// The recent part of `downlinks`, which survives a change of hub. Earlier releases lack it.
     #[serde(default)]
     pub recent_downlinks: Option<[LossCounts; MAX_PATHS]>,
+    /// The uplinks that have been down for 2 s. A hub probes an idle metered one only rarely.
+    #[serde(default)]
+    pub down_uplinks: [bool; MAX_PATHS],
+}
+
+/// The inputs of a shop's report that a handover keeps.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ReportState {
+    pub(crate) denying_version: Option<PolicyVersion>,
+    pub(crate) voice: RecentVoice,
+    pub(crate) downlinks: [RecentCounts; MAX_PATHS],
 }
 
 /// How many packets were sent, and how many of them did not arrive.
@@ -166,7 +177,7 @@ impl LossCounts {
 }
 
 /// The increases of a pair of counters, which decay with [`DECAY_TIME`].
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RecentCounts {
     previous: Option<(LossCounts, Timestamp)>,
     sent: f64,
@@ -190,6 +201,35 @@ impl RecentCounts {
 
     pub(crate) fn get_counts(&self) -> LossCounts {
         LossCounts { sent: self.sent.round() as u64, lost: self.lost.round() as u64 }
+    }
+}
+
+/// The recent voice datagrams. A decay alone would keep the loss ratio of a call that has ended.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct RecentVoice {
+    counts: RecentCounts,
+    lost_at: Timestamp,
+}
+
+impl RecentVoice {
+    /// Discards the loss once `totals.lost` has not risen for [`DECAY_TIME`].
+    pub(crate) fn record_totals(&mut self, now: Timestamp, totals: LossCounts) {
+        if self.counts.previous.is_some_and(|(previous, _)| totals.lost > previous.lost) {
+            self.lost_at = now;
+        }
+        self.counts.record_totals(now, totals);
+        if now - self.lost_at >= DECAY_TIME {
+            self.counts.lost = 0.0;
+        }
+    }
+
+    /// Leaves out the increases until the next totals.
+    pub(crate) fn skip_interval(&mut self) {
+        self.counts.skip_interval();
+    }
+
+    pub(crate) fn get_counts(&self) -> LossCounts {
+        self.counts.get_counts()
     }
 }
 
@@ -283,6 +323,18 @@ impl Fault {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn voice_loss_expires_after_a_call() {
+        let mut voice = RecentVoice::default();
+        voice.record_totals(Timestamp::ZERO, LossCounts::default());
+        let lost_counts = [8, 37, 38].map(|seconds| {
+            let now = Timestamp::ZERO + Duration::from_secs(seconds);
+            voice.record_totals(now, LossCounts { sent: 400, lost: 100 });
+            voice.get_counts().lost
+        });
+        assert_eq!(lost_counts, [100, 38, 0]);
+    }
 
     #[test]
     fn outage_neither_counts_as_loss_nor_erases_it() {

@@ -293,9 +293,12 @@ impl Hub {
 
     fn ping_silent_paths(&mut self, now: Timestamp, index: usize) {
         let is_attached = self.shops.peers[index].state.query.attach_counter.is_some();
+        // An attached shop sends on one of its uplinks at least every 3 s.
+        let is_shop_silent = now - self.shops.peers[index].state.received_at > IDLE_PATH_TIMEOUT;
         let is_silent = |path: &Path| {
             let timeout = match (is_attached, path.is_metered) {
                 (true, false) => IDLE_PATH_TIMEOUT,
+                (true, true) if is_shop_silent => IDLE_PATH_TIMEOUT,
                 (true, true) => METERED_IDLE_PATH_TIMEOUT,
                 (false, false) => STANDBY_PATH_TIMEOUT,
                 (false, true) => METERED_STANDBY_PATH_TIMEOUT,

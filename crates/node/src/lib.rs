@@ -21,6 +21,7 @@ mod open_retry;
 mod overload;
 mod packet;
 mod path_rules;
+mod payment_monitor;
 mod policy_agent;
 mod rendezvous;
 mod settings;

@@ -3,8 +3,8 @@
 use std::net::{IpAddr, SocketAddr};
 
 use etherparse::{
-    Icmpv4Type, Icmpv6Slice, Icmpv6Type, Ipv6ExtensionSlice, LaxIpSlice, PacketBuilder, UdpSlice,
-    icmpv4, icmpv6,
+    Icmpv4Type, Icmpv6Slice, Icmpv6Type, Ipv6ExtensionSlice, LaxIpSlice, PacketBuilder, TcpSlice,
+    UdpSlice, icmpv4, icmpv6,
 };
 use nestgate_policy::Protocol;
 use nestgate_wire::FlowTuple;
@@ -111,6 +111,55 @@ impl PacketHeaders {
             _ => None,
         }
     }
+}
+
+/// The flags and the payload of a TCP segment, or the payload of a UDP datagram.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Segment {
+    pub(crate) is_syn: bool,
+    pub(crate) is_fin: bool,
+    pub(crate) is_reset: bool,
+    /// The bytes of payload.
+    pub(crate) length: usize,
+    /// For TCP: the sequence number after the payload.
+    pub(crate) end_sequence: Option<u32>,
+}
+
+impl Segment {
+    /// Returns `None` for other protocols, and for fragments after the first.
+    pub(crate) fn parse(packet: &[u8]) -> Option<Self> {
+        let (headers, transport) = parse_headers(packet)?;
+        match headers.protocol {
+            _ if headers.fragment.is_some_and(|fragment| !fragment.is_first) => None,
+            Protocol::UDP => Some(Self {
+                length: transport.len().checked_sub(HEADER_LENGTH)?,
+                ..Self::default()
+            }),
+            Protocol::TCP => {
+                let tcp = TcpSlice::from_slice(transport).ok()?;
+                let length = tcp.payload().len();
+                Some(Self {
+                    is_syn: tcp.syn(),
+                    is_fin: tcp.fin(),
+                    is_reset: tcp.rst(),
+                    length,
+                    end_sequence: Some(tcp.sequence_number().wrapping_add(length as u32)),
+                })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Whether `packet` is an ICMP destination-unreachable error, other than "fragmentation needed".
+pub(crate) fn is_unreachable_error(packet: &[u8]) -> bool {
+    parse_headers(packet).is_some_and(|(headers, transport)| match (headers.protocol, transport) {
+        (Protocol::ICMP, [icmpv4::TYPE_DEST_UNREACH, code, ..]) => {
+            *code != icmpv4::CODE_DST_UNREACH_NEED_FRAG
+        }
+        (Protocol::ICMPV6, [icmpv6::TYPE_DST_UNREACH, ..]) => true,
+        _ => false,
+    })
 }
 
 /// Why the destination of a packet is unreachable.

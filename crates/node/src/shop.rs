@@ -471,7 +471,7 @@ impl Gateway for Shop {
     fn poll_event(&mut self) -> Option<Event> {
         let event = self.sessions.events.pop_front()?;
         if let Event::FlowClosed(record) = &event {
-            self.reporter.record_closed_flow(record);
+            self.sessions.record_closed_flow(record);
         }
         Some(event)
     }

@@ -11,6 +11,9 @@ use crate::shop_event::ShopEvent;
 /// A new tunnel has this long, several satellite round trips, before its faults are logged.
 pub(crate) const START_DELAY: Duration = Duration::from_secs(5);
 
+/// A shorter outage is logged, but does not change the health.
+pub(crate) const MIN_OUTAGE: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(crate) struct UplinkLog {
     /// When each uplink was first seen. The policy can add one later.
@@ -21,6 +24,11 @@ pub(crate) struct UplinkLog {
 }
 
 impl UplinkLog {
+    /// For each uplink: whether it has been down for [`MIN_OUTAGE`].
+    pub(crate) fn list_outages(&self, now: Timestamp) -> [bool; MAX_PATHS] {
+        self.failed_at.map(|failed_at| failed_at.is_some_and(|time| now - time >= MIN_OUTAGE))
+    }
+
     /// Returns an event for each uplink whose state in `tunnel` has changed since the last call.
     pub(crate) fn list_changes(
         &mut self,

@@ -75,6 +75,8 @@ pub struct UplinkReading {
     pub used_bytes: u64,
     /// Whether the host lacks its `interface`.
     pub is_interface_absent: bool,
+    /// Whether its `interface` is absent, is down or has no carrier.
+    pub is_link_down: bool,
 }
 
 /// The traffic of one uplink in the current month.

@@ -31,7 +31,7 @@ use crate::datagram::{DatagramRefusal, DatagramSender, ReceiptLog};
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow::table::FlowTable;
-use crate::flow_descriptor::FlowId;
+use crate::flow_descriptor::{FlowId, FlowProfile};
 use crate::message::{ApplicationHeader, DatagramHeader};
 use crate::packet::InnerPacket;
 use crate::quic::chunk::{StreamItem, split_chunk};
@@ -342,16 +342,15 @@ impl Session {
     ) -> Result<(), DatagramRefusal> {
         self.record_payload(now);
         let profile = self.flows.refresh_datagram_flow(now, flow).ok_or(DatagramRefusal::NoPath)?;
-        let path = self.routes.pinned[profile.class as usize];
+        let path = self.find_datagram_path(profile);
         let queued_bytes = self.datagrams.get_queued_bytes(profile.class);
         let is_full = !self.check_queue_headroom(profile.class, queued_bytes)
             && self.datagrams.is_flow_queued(profile.class, flow);
-        let result =
-            match path.filter(|&path| !profile.realtime || self.routes.realtime_capable[path]) {
-                Some(_) if is_full => Err(DatagramRefusal::QueueFull),
-                Some(_) => self.datagrams.push(flow, profile, received_at, traffic_class, payload),
-                None => Err(DatagramRefusal::NoPath),
-            };
+        let result = match path {
+            Some(_) if is_full => Err(DatagramRefusal::QueueFull),
+            Some(_) => self.datagrams.push(flow, profile, received_at, traffic_class, payload),
+            None => Err(DatagramRefusal::NoPath),
+        };
         if let Some(path) = path.filter(|_| profile.realtime && result.is_ok()) {
             self.request_keyframe_rate(now, profile.class, path);
         }
@@ -359,6 +358,16 @@ impl Session {
         self.datagrams.outcomes.counters[profile.class as usize].datagrams_refused +=
             u64::from(result.is_err());
         result
+    }
+
+    /// Whether [`send_datagram`](Self::send_datagram) would find a path for `flow`.
+    pub fn has_datagram_path(&self, flow: FlowId) -> bool {
+        self.flows.get_sending_profile(flow).and_then(|it| self.find_datagram_path(it)).is_some()
+    }
+
+    fn find_datagram_path(&self, profile: FlowProfile) -> Option<usize> {
+        let path = self.routes.pinned[profile.class as usize];
+        path.filter(|&path| !profile.realtime || self.routes.realtime_capable[path])
     }
 
     /// Records that a received datagram was delivered, or had expired.

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use nestgate_control::bypass::record_destination;
 use nestgate_control::store::replace_file;
 use nestgate_node::{StoredUplinks, UplinkChange, UplinkSettings, UplinkSockets};
+use nix::libc;
+use nix::net::if_::if_nametoindex;
 use serde::Serialize;
 use time::OffsetDateTime;
 use tracing::warn;
@@ -15,6 +17,7 @@ use crate::clock::get_time;
 use crate::config::{ShopConfig, UplinkConfig};
 use crate::intercept::list_host_routes;
 use crate::log_queue::LogQueue;
+use crate::netlink::RouteSocket;
 use crate::stored_uplinks::{UPLINKS_FILE_NAME, list_interfaces, load_file};
 use crate::tunnel_socket::Binding;
 use crate::usage::{HostCounters, Usage, UsageRecord};
@@ -106,7 +109,11 @@ impl ShopUplinks {
     /// Call this at least once a second.
     pub(crate) fn report_usage(&mut self, worker: &WorkerHandle) {
         let record = self.update_counts();
-        let readings = self.usage.get_readings();
+        let mut readings = self.usage.get_readings();
+        for (reading, uplink) in readings.iter_mut().zip(&self.sockets) {
+            let interface = uplink.as_ref().and_then(|uplink| uplink.interface.as_deref());
+            reading.is_link_down = interface.is_some_and(|name| !is_link_up(name));
+        }
         worker.update_shop(move |shop| shop.set_uplink_readings(get_time(), readings));
         // Only interception makes an uplink's interface useless as a LAN.
         if let Some(Ok(routes)) = self.mark.map(|_| list_host_routes()) {
@@ -132,6 +139,12 @@ impl ShopUplinks {
         self.writer.try_push((record.clone(), self.stored.clone()));
         self.saved = (record, Instant::now());
     }
+}
+
+/// Whether the interface `name` exists, is up and has a carrier.
+fn is_link_up(name: &str) -> bool {
+    let get_flags = || RouteSocket::open()?.get_link_flags(if_nametoindex(name)?);
+    get_flags().is_ok_and(|flags| flags & libc::IFF_LOWER_UP as u32 != 0)
 }
 
 /// Writes `value` unless the file has it already, which `written` tracks.

@@ -237,6 +237,7 @@ impl Usage {
             UplinkReading {
                 used_bytes: record.used_bytes.get(&uplink.name).copied().unwrap_or(0),
                 is_interface_absent: counter.is_some_and(|counter| counter.index == 0),
+                ..UplinkReading::default()
             }
         })
     }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use super::Connector;
 use super::legs::Leg;
 use crate::LossCounts;
-use crate::health::{REPORT_INTERVAL, RecentCounts};
+use crate::health::{REPORT_INTERVAL, RecentVoice};
 use crate::message::Message;
 
 /// A hub keeps a report for two of the shops' intervals, so a lost one leaves no gap.
@@ -20,7 +20,7 @@ const FIRST_VERSION: u8 = 3;
 #[derive(Default)]
 pub(super) struct VoiceReporter {
     /// The shops that this worker has sent voice to.
-    shops: FxHashMap<GatewayId, RecentCounts>,
+    shops: FxHashMap<GatewayId, RecentVoice>,
     reported_at: Timestamp,
 }
 
@@ -46,7 +46,7 @@ impl Connector {
             }
             let shop = peer.id;
             let counts = self.reporter.shops.entry(shop).or_insert_with(|| {
-                let mut counts = RecentCounts::default();
+                let mut counts = RecentVoice::default();
                 counts.record_totals(previous_time, LossCounts::default());
                 counts
             });

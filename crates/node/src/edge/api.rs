@@ -128,6 +128,11 @@ pub trait Edge: Gateway {
         payload: &[u8],
     ) -> Result<(), Refusal>;
 
+    /// Whether `send_datagram` would find a path for `flow`. Unlike that, it counts no refusal.
+    fn has_datagram_path(&self, _flow: FlowHandle) -> bool {
+        true
+    }
+
     /// Reports what became of an [`Event::Datagram`].
     fn confirm_datagram(
         &mut self,

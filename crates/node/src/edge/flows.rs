@@ -9,6 +9,7 @@ use super::reopening::DetachedStream;
 use super::{RefusalCause, SessionTable};
 use crate::authorization::FlowKey;
 use crate::budget_exemption::apply_budget_exemption;
+use crate::payment_monitor::PaymentEvent;
 use crate::{DatagramId, Event, FlowHandle, FlowRecord, Refusal};
 
 impl<State> SessionTable<State> {
@@ -27,12 +28,14 @@ impl<State> SessionTable<State> {
         let opening = FlowOpening { dscp: key.dscp, ..opening };
         let id = self.peers[index].session.flows.open_flow(now, opening, profile);
         let id = id.map_err(|limit| {
+            self.record_refused_flow(now, &key, profile.class);
             let peer = Some(&*self.peers[index].name);
             self.refusals.record_refusal(RefusalCause::Limit(limit), peer, &opening);
             Refusal::LimitReached
         })?;
         self.track_opening(now, index, &opening, &key, true);
         let handle = self.register_flow(index, id, &opening, profile.class);
+        self.record_stream_event(now, handle, PaymentEvent::Opened);
         self.schedule_session(index);
         Ok(handle)
     }
@@ -216,7 +219,9 @@ impl<State> SessionTable<State> {
                 return None;
             }
             SessionEvent::Connected(id, dscp) => {
-                Event::StreamConnected { flow: *peer.handles.get(&id)?, dscp }
+                let flow = *peer.handles.get(&id)?;
+                self.record_stream_event(Timestamp::ZERO, flow, PaymentEvent::Connected);
+                Event::StreamConnected { flow, dscp }
             }
             SessionEvent::Readable(id) => Event::StreamReadable(*peer.handles.get(&id)?),
             SessionEvent::Urgent(id, offset) => {

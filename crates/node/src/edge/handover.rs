@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::SessionTable;
 use super::routed::RoutedState;
 use crate::FlowHandle;
+use crate::health::ReportState;
 use crate::message::ShopProfile;
+use crate::payment_monitor::PaymentMonitor;
 use crate::policy_agent::PolicyAgent;
 
 /// The state of one worker. A driver encodes it with field names, so that a later release can add
@@ -34,6 +36,10 @@ pub struct EdgeState {
     /// By how much the frozen connectors of a connector's pool had lowered their routes' metrics.
     #[serde(default)]
     pub(crate) frozen_undercuts: Vec<(GatewayId, u8)>,
+    #[serde(default)]
+    pub(crate) report: ReportState,
+    #[serde(default)]
+    payments: PaymentMonitor,
     next_handle: u64,
     peers: Vec<PeerState>,
     routed: RoutedState,
@@ -82,6 +88,8 @@ impl<State> SessionTable<State> {
             udp_blocked_uplinks: Default::default(),
             unconfirmed_quotes: Vec::new(),
             frozen_undercuts: Vec::new(),
+            report: ReportState::default(),
+            payments: self.payments.clone(),
             next_handle: self.next_handle,
             peers: peers.collect(),
             routed: self.routed.clone(),
@@ -96,6 +104,7 @@ impl<State> SessionTable<State> {
         create_peer_state: impl Fn() -> State,
     ) {
         self.next_handle = state.next_handle;
+        self.payments = state.payments;
         self.routed = state.routed.without_open_flows();
         for PeerState { name, key, shop, handles, session } in state.peers {
             let index = self.insert(now, &name, key, shop, create_peer_state());

@@ -10,6 +10,7 @@ use nestgate_wire::{Class, GatewayId, HostClock, ResetReason, Timestamp};
 use super::datagram_flows::is_tracked_opening;
 use super::{RefusalCause, RoutedPacket, SessionTable};
 use crate::authorization::FlowKey;
+use crate::payment_monitor::{Payload, PaymentEvent};
 use crate::policy_agent::PolicyAgent;
 use crate::{
     DatagramId, DatagramOutcome, Edge, EdgeState, FlowHandle, FlowRecord, FlowRequest, Gateway,
@@ -198,7 +199,11 @@ impl<Role: EdgeRole> Edge for Role {
             .map_or(0, |(flows, id)| flows.poll_write_capacity(id))
     }
 
-    fn write_stream(&mut self, _now: Timestamp, flow: FlowHandle, data: &[u8]) {
+    fn write_stream(&mut self, now: Timestamp, flow: FlowHandle, data: &[u8]) {
+        if !data.is_empty() {
+            let payload = Payload { length: data.len(), end_sequence: None };
+            self.get_sessions_mut().record_stream_event(now, flow, PaymentEvent::Sent(payload));
+        }
         self.get_sessions_mut()
             .update_flow(flow, |session, id| session.flows.write_stream(id, data));
     }
@@ -207,7 +212,8 @@ impl<Role: EdgeRole> Edge for Role {
         self.get_sessions_mut().update_flow(flow, |session, id| session.flows.mark_urgent(id));
     }
 
-    fn finish_stream(&mut self, _now: Timestamp, flow: FlowHandle) {
+    fn finish_stream(&mut self, now: Timestamp, flow: FlowHandle) {
+        self.get_sessions_mut().record_stream_event(now, flow, PaymentEvent::Finished);
         self.get_sessions_mut().update_flow(flow, |session, id| session.flows.finish_stream(id));
     }
 
@@ -222,6 +228,10 @@ impl<Role: EdgeRole> Edge for Role {
     }
 
     fn consume_stream(&mut self, flow: FlowHandle, length: usize) {
+        if length > 0 {
+            let event = PaymentEvent::Received(Payload { length, end_sequence: None });
+            self.get_sessions_mut().record_stream_event(Timestamp::ZERO, flow, event);
+        }
         if let Some((flows, id)) = self.get_sessions_mut().find_flow_mut(flow) {
             flows.consume_stream(id, length);
         }
@@ -242,6 +252,12 @@ impl<Role: EdgeRole> Edge for Role {
         payload: &[u8],
     ) -> Result<(), Refusal> {
         self.get_sessions_mut().send_datagram(now, flow, received_at, traffic_class, payload)
+    }
+
+    fn has_datagram_path(&self, flow: FlowHandle) -> bool {
+        let sessions = self.get_sessions();
+        let entry = sessions.flows.get(&flow);
+        entry.is_some_and(|&(index, id)| sessions.peers[index].session.has_datagram_path(id))
     }
 
     fn confirm_datagram(

@@ -230,6 +230,7 @@ impl<State> SessionTable<State> {
         if packet.len() > ROUTED_MTU {
             return Err(Refusal::TooBig { mtu: ROUTED_MTU as u16 });
         }
+        self.record_sent_packet(now, &routed.key, class, packet);
         // The first hop between two shops confirms a datagram before the second hop can lose it.
         let is_second_hop_error = routed.kind == PacketKind::Error
             && routed.flow.is_some_and(|flow| flow.is_proxied)
@@ -272,7 +273,9 @@ impl<State> SessionTable<State> {
             return None;
         }
         let allowed = routed.filter(|it| self.admit_packet(now, index, it, false).is_some());
-        if allowed.is_none() {
+        if allowed.is_some() {
+            self.record_received_packet(now, &headers, packet);
+        } else {
             self.check_denied_packet(now, index, &headers, false);
             self.refresh_denied_flow(now, shop, &headers, shop.is_some());
             // A shop cannot know that some packets are denied, such as one for another shop's segment.

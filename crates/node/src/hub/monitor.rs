@@ -1,7 +1,6 @@
 //! Derives one active shop's health, and logs its changes.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use nestgate_policy::Roster;
 use nestgate_wire::{Class, GatewayId, MAX_PATHS, PolicyVersion, Timestamp};
@@ -12,14 +11,12 @@ use crate::call_quality::CallRecord;
 use crate::health::{REPORT_INTERVAL, RecentCounts};
 use crate::message::{MAX_WATCHED_CONNECTORS, Message};
 use crate::shop_event::EventBatch;
-use crate::uplink_log::{START_DELAY, UplinkLog};
+use crate::uplink_log::{MIN_OUTAGE, START_DELAY, UplinkLog};
 use crate::{
     DirectedLoss, Fault, HealthLevel, LossCounts, ShopHealth, TrafficReport, UplinkHealth,
     UplinkUsage,
 };
 
-/// A shorter outage is logged, but does not change the health.
-const MIN_OUTAGE: Duration = Duration::from_secs(2);
 /// An uplink is lossy from this ratio. Radio links lose up to 1% in normal operation.
 const PACKET_LOSS_LIMIT: f64 = 0.02;
 /// Voice loss is audible from the first ratio, and makes a call useless from the second.
@@ -95,6 +92,10 @@ impl ShopMonitor {
             down.lost = down.lost.saturating_add(counts.lost);
         }
         [self.report.as_ref().map(|report| report.recent_voice).unwrap_or_default(), down]
+    }
+
+    fn is_reported_down(&self, index: usize) -> bool {
+        self.report.as_ref().is_some_and(|report| report.down_uplinks[index])
     }
 
     fn get_uplink_counts(&self, index: usize) -> [LossCounts; 2] {
@@ -231,7 +232,7 @@ impl HubPeer<GatewayId, ShopState> {
             Some(UplinkHealth {
                 index,
                 kind: uplink.kind,
-                is_up: signal.is_up(),
+                is_up: signal.is_up() && !monitor.is_reported_down(index),
                 transport: path.map(|it| it.get_address().get_protocol()).unwrap_or_default(),
                 rtt_ms: f64::from(signal.base_rtt + signal.queue_delay + signal.return_queue_delay)
                     * 1e3,
@@ -309,7 +310,10 @@ impl HubPeer<GatewayId, ShopState> {
             (Fault::UplinksRetained, report.is_some_and(|it| it.uplink_problem.is_some())),
             (
                 Fault::UplinkDown,
-                (0..MAX_PATHS).any(|index| query.uplinks[index].is_some() && !is_up(index)),
+                (0..MAX_PATHS).any(|index| {
+                    query.uplinks[index].is_some()
+                        && (!is_up(index) || monitor.is_reported_down(index))
+                }),
             ),
             (
                 Fault::Shedding,

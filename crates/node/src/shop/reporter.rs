@@ -1,27 +1,18 @@
 //! Tells the active hub what the shop's traffic gets, and logs the changes of its paths.
 
-use std::collections::VecDeque;
-use std::time::Duration;
-
 use nestgate_policy::Policy;
 use nestgate_tunnel::Tunnel;
-use nestgate_wire::{
-    Class, ClassCounters, FlowEnd, GatewayId, Impairment, PolicyVersion, ResetReason, Timestamp,
-};
+use nestgate_wire::{Class, GatewayId, Impairment, PolicyVersion, Timestamp};
 
 use super::Shop;
 use super::hub_link::HubState;
 use crate::authorization::FlowKey;
-use crate::health::{REPORT_INTERVAL, RecentCounts};
+use crate::health::{REPORT_INTERVAL, RecentCounts, RecentVoice, ReportState};
 use crate::message::Message;
 use crate::shop_event::{EventQueue, ShopEvent};
 use crate::uplink_log::UplinkLog;
-use crate::{FlowRecord, LossCounts, Refusal, TrafficReport, UplinkUsage};
+use crate::{LossCounts, Refusal, TrafficReport, UplinkUsage};
 
-/// A failed payment counts as recent for this long.
-const RECENT_FAILURE_AGE: Duration = Duration::from_secs(60);
-/// A request with no answer for this long has failed. An authorization takes 1 to 3 s.
-const PAYMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The classes whose choice of uplink is logged.
 const PINNED_CLASSES: [Class; 2] = [Class::Payment, Class::Voice];
 
@@ -33,18 +24,11 @@ pub(super) struct Reporter {
     /// The tunnel and the time of that report.
     sent_tunnel_id: u64,
     sent_at: Timestamp,
-    /// The payment counters at the last query.
-    payments: ClassCounters,
-    /// The queries since the last answer at which the tills had sent more.
-    unanswered_times: VecDeque<Timestamp>,
-    /// Whether a payment connection has ended normally since the last query.
-    has_finished_payment: bool,
-    /// The payments in a row that the server has reset after earlier bytes, such as a TLS handshake.
-    aborted_payment_count: u32,
-    /// When bytes first arrived after the last of those. Only time tells an answer from a handshake.
-    answered_after_abort_at: Option<Timestamp>,
-    payment_failed_at: Option<Timestamp>,
-    voice: RecentCounts,
+    /// The last query that has carried a change of the report, until the hub answers it.
+    unconfirmed_query: Option<u32>,
+    voice: RecentVoice,
+    /// Whether the last report had a recent loss of voice.
+    has_sent_voice_loss: bool,
     /// The packets from the active hub on each uplink, and the tunnel that they were last read from.
     downlinks: [RecentCounts; nestgate_wire::MAX_PATHS],
     counted_tunnel_id: Option<u64>,
@@ -62,64 +46,30 @@ impl Reporter {
 
     /// Whether the active hub lacks an event or a change of the report.
     pub(super) fn has_changes(&self) -> bool {
-        self.sent_tunnel_id == 0 || self.report != self.sent_report || !self.events.is_empty()
+        self.sent_tunnel_id == 0 || self.has_report_changed() || !self.events.is_empty()
     }
 
-    pub(super) fn record_closed_flow(&mut self, record: &FlowRecord) {
-        let is_unanswered =
-            record.opened_locally && record.accepted_bytes > 0 && record.delivered_bytes == 0;
-        match record.end.filter(|_| record.class == Class::Payment) {
-            None => {}
-            Some(_) if record.opened_locally && record.is_request_aborted && !is_unanswered => {
-                self.aborted_payment_count = self.aborted_payment_count.saturating_add(1);
-                self.answered_after_abort_at = None;
-                self.unanswered_times.clear();
-                self.has_finished_payment = true;
-                self.record_failed_payment();
-            }
-            Some(FlowEnd::Finished | FlowEnd::Reset(ResetReason::Application))
-                if !is_unanswered =>
-            {
-                if record.delivered_bytes > 0 {
-                    self.clear_aborted_payments();
-                }
-                // Its last bytes, such as the end of a TLS session, need no answer.
-                self.unanswered_times.clear();
-                self.has_finished_payment = true;
-            }
-            // One lost connector resets every till at once, which says nothing about the next payment.
-            Some(FlowEnd::Reset(
-                ResetReason::PeerLost | ResetReason::PeerTimeout | ResetReason::Shutdown,
-            )) => self.report.failed_payment_count += 1,
-            Some(_) => self.record_failed_payment(),
+    fn has_report_changed(&self) -> bool {
+        self.report != self.sent_report || self.has_voice_loss() != self.has_sent_voice_loss
+    }
+
+    fn has_voice_loss(&self) -> bool {
+        self.voice.get_counts().lost > 0
+    }
+
+    pub(super) fn export_state(&self) -> ReportState {
+        ReportState {
+            denying_version: self.report.denying_version,
+            voice: self.voice.clone(),
+            downlinks: self.downlinks.clone(),
         }
     }
 
-    /// Tills keep their connections for days, so a server that hangs closes no flow.
-    fn check_payment_answers(&mut self, now: Timestamp, counters: ClassCounters) {
-        let previous = std::mem::replace(&mut self.payments, counters);
-        let has_finished_payment = std::mem::take(&mut self.has_finished_payment);
-        if counters.stream_bytes_delivered != previous.stream_bytes_delivered {
-            self.report.consecutive_payment_failures = self.aborted_payment_count;
-            self.answered_after_abort_at.get_or_insert(now);
-            self.unanswered_times.clear();
-        } else if counters.stream_bytes_accepted != previous.stream_bytes_accepted
-            && !has_finished_payment
-        {
-            self.unanswered_times.push_back(now);
-        }
-        if self.answered_after_abort_at.is_some_and(|time| now - time >= PAYMENT_TIMEOUT) {
-            self.clear_aborted_payments();
-        }
-        while self.unanswered_times.pop_front_if(|time| now - *time >= PAYMENT_TIMEOUT).is_some() {
-            self.record_failed_payment();
-        }
-    }
-
-    fn clear_aborted_payments(&mut self) {
-        let count = &mut self.report.consecutive_payment_failures;
-        *count = count.saturating_sub(std::mem::take(&mut self.aborted_payment_count));
-        self.answered_after_abort_at = None;
+    pub(super) fn import_state(&mut self, state: ReportState) {
+        self.report.denying_version = state.denying_version;
+        (self.voice, self.downlinks) = (state.voice, state.downlinks);
+        // The totals restart with the process.
+        self.voice.skip_interval();
     }
 
     /// A hub of an earlier release takes only calls, and confirms nothing.
@@ -152,12 +102,6 @@ impl Reporter {
     pub(super) fn clear_downlink(&mut self, index: usize) {
         self.downlinks[index] = RecentCounts::default();
     }
-
-    fn record_failed_payment(&mut self) {
-        self.report.failed_payment_count += 1;
-        self.report.consecutive_payment_failures =
-            self.report.consecutive_payment_failures.saturating_add(1);
-    }
 }
 
 impl Shop {
@@ -180,7 +124,7 @@ impl Shop {
 
     /// Counts a denied flow or packet. A payment that no service accepts has failed; one that an
     /// access rule denies is that rule's purpose.
-    pub(super) fn record_denial(&mut self, key: &FlowKey) -> Refusal {
+    pub(super) fn record_denial(&mut self, now: Timestamp, key: &FlowKey) -> Refusal {
         let is_allowed = |policy: Option<&Policy>| {
             policy
                 .zip(self.profile.as_ref())
@@ -193,9 +137,8 @@ impl Shop {
         let flow = key.build_descriptor(true);
         if let Some((policy, profile)) = self.policy.get_policy().zip(self.profile.as_ref())
             && policy.classify(&profile.group, &flow).is_err()
-            && policy.find_class(&profile.group, &flow) == Class::Payment
         {
-            self.reporter.record_failed_payment();
+            self.sessions.record_refused_flow(now, key, policy.find_class(&profile.group, &flow));
         }
         Refusal::Denied
     }
@@ -210,10 +153,13 @@ impl Shop {
         self.log_path_changes(now);
         let denial = self.sessions.iter_candidate_denials().next();
         denial.into_iter().for_each(|(_, version)| self.record_denying_version(version));
-        // Payments also time out while no query can leave.
-        let [payment, voice, ..] = self.sessions.sum_counters();
-        self.reporter.check_payment_answers(now, payment);
-        let has_connectors = self.services.iter_current().all(|connector| {
+        // An idle shop on a metered uplink queries early only if the report has changed.
+        self.sessions.payments.update_report(now, &mut self.reporter.report);
+        let voice =
+            LossCounts::from_datagrams(&self.sessions.sum_counters()[Class::Voice as usize]);
+        self.reporter.voice.record_totals(now, voice);
+        self.reporter.report.down_uplinks = self.reporter.uplink_log.list_outages(now);
+        self.reporter.report.has_connectors = self.services.iter_current().all(|connector| {
             let peer = self.sessions.find_index(connector).map(|index| &self.sessions.peers[index]);
             let peer = peer.filter(|peer| peer.session.is_connected());
             peer.and_then(|peer| self.find_session_link(peer))
@@ -231,28 +177,25 @@ impl Shop {
         if link.queried_at != now {
             return;
         }
-        self.reporter.report.has_connectors = has_connectors;
         let Some(tunnel) = &mut link.dialer.tunnel else { return };
         let reporter = &mut self.reporter;
         if let Some(answer) = link.answer.as_ref().filter(|_| tunnel.find_control_path().is_some())
         {
             reporter.send_events(now, answer.accepts_events, tunnel);
         }
-        if reporter.report.failed_payment_count != reporter.sent_report.failed_payment_count {
-            reporter.payment_failed_at = Some(now);
-        }
-        reporter.report.has_recent_payment_failure =
-            reporter.payment_failed_at.is_some_and(|time| now - time < RECENT_FAILURE_AGE);
-        let is_due = now >= reporter.sent_at + REPORT_INTERVAL
+        let answered_query = link.answer.as_ref().map(|answer| answer.query_number);
+        let is_unconfirmed = reporter.unconfirmed_query > answered_query;
+        let has_change = is_unconfirmed
+            || reporter.has_report_changed()
             || reporter.sent_tunnel_id != link.remote_tunnel_id;
-        if !is_due && reporter.report == reporter.sent_report {
+        reporter.unconfirmed_query = has_change.then_some(link.query_count);
+        if !has_change && now < reporter.sent_at + REPORT_INTERVAL {
             return;
         }
         reporter.sent_at = now;
         reporter.sent_tunnel_id = link.remote_tunnel_id;
         reporter.sent_report.clone_from(&reporter.report);
-        let voice = LossCounts::from_datagrams(&voice);
-        reporter.voice.record_totals(now, voice);
+        reporter.has_sent_voice_loss = reporter.has_voice_loss();
         let report = TrafficReport {
             software_version: env!("CARGO_PKG_VERSION").to_owned(),
             voice_datagram_count: voice.sent,
@@ -346,41 +289,5 @@ fn describe_impairment(impairment: Impairment) -> &'static str {
         Impairment::HubLossy => "the previous hub loses packets",
         Impairment::HubDropsLargePackets => "the previous hub drops large packets",
         Impairment::HubStalls => "the previous hub's process freezes",
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use nestgate_wire::{FlowTuple, Transport};
-
-    use super::*;
-
-    #[test]
-    fn handshakes_hide_no_aborted_payments_and_an_answer_ends_the_series() {
-        let address = "192.0.2.1:1".parse().unwrap();
-        let record = FlowRecord {
-            flow: crate::FlowHandle(0),
-            peer: String::new(),
-            opened_locally: true,
-            transport: Transport::Tcp,
-            tuple: FlowTuple { source: address, destination: address },
-            class: Class::Payment,
-            accepted_bytes: 2,
-            acknowledged_bytes: 2,
-            delivered_bytes: 1,
-            is_request_aborted: true,
-            end: Some(FlowEnd::Reset(ResetReason::Application)),
-            call: None,
-        };
-        let (mut reporter, mut counters) = (Reporter::default(), ClassCounters::default());
-        for _ in 0..3 {
-            reporter.record_closed_flow(&record);
-            counters.stream_bytes_delivered += 1;
-            reporter.check_payment_answers(Timestamp::ZERO, counters);
-        }
-        assert_eq!(reporter.report.consecutive_payment_failures, 3);
-        reporter.check_payment_answers(Timestamp::ZERO + PAYMENT_TIMEOUT, counters);
-        assert_eq!(reporter.report.consecutive_payment_failures, 0);
-        assert_eq!(reporter.report.failed_payment_count, 3);
     }
 }

@@ -27,7 +27,7 @@ impl EdgeRole for Shop {
         let (policy, profile) =
             self.policy.get_policy().zip(self.profile.as_ref()).ok_or(Refusal::NotReady)?;
         let decision =
-            key.decide(policy, profile, None, true).ok_or_else(|| self.record_denial(key))?;
+            key.decide(policy, profile, None, true).ok_or_else(|| self.record_denial(now, key))?;
         self.select_connector(now, &decision)
             .and_then(|connector| self.open_session(now, connector))
             .ok_or(Refusal::Denied)
@@ -47,7 +47,8 @@ impl EdgeRole for Shop {
         let profile = self.policy.get_policy().and(self.profile.as_ref());
         let profile = profile.ok_or(Refusal::NotReady)?;
         let packet = self.sessions.resolve_packet(now, None, profile, headers, true);
-        let packet = packet.ok_or_else(|| self.record_denial(&FlowKey::from_packet(headers)))?;
+        let packet =
+            packet.ok_or_else(|| self.record_denial(now, &FlowKey::from_packet(headers)))?;
         // Only the connector that carried the opener's packets knows that a reply is one.
         let has_path =
             |index: &usize| self.sessions.peers[*index].session.get_routes().control.is_some();
@@ -66,12 +67,14 @@ impl EdgeRole for Shop {
         state.attachment =
             self.attachment.map(|it| Attachment { counter: self.attach_counter, ..it });
         state.udp_blocked_uplinks = self.identity.udp_blocked_sockets;
+        state.report = self.reporter.export_state();
         state
     }
 
     /// The first run of the control loop then applies the policy to the sessions.
     fn import_role_state(&mut self, now: Timestamp, mut state: EdgeState) {
         self.identity.udp_blocked_sockets = state.udp_blocked_uplinks;
+        self.reporter.import_state(std::mem::take(&mut state.report));
         self.profile = state.shop_profile.take();
         self.announce_profile();
         self.attachment = state.attachment.map(|attachment| Attachment {

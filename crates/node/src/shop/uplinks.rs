@@ -20,7 +20,9 @@ impl Shop {
     /// Takes what the driver has measured on the socket with each index. It keeps video and bulk
     /// off an uplink that nears its monthly budget, as if the policy denied them.
     pub fn set_uplink_readings(&mut self, now: Timestamp, readings: [UplinkReading; MAX_PATHS]) {
-        self.uplink_readings = readings;
+        let previous = std::mem::replace(&mut self.uplink_readings, readings);
+        // The next keepalive of an unused metered uplink can be over a minute away.
+        self.ping_paths(|index| readings[index].is_link_down != previous[index].is_link_down);
         self.control_at = now;
     }
 

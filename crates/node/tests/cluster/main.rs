@@ -4,6 +4,7 @@
 
 mod field;
 mod handshake;
+mod health;
 mod hub_entries;
 mod inventory;
 mod network;

@@ -8,7 +8,8 @@ use nestgate_wire::{LinkKind, PathState, PolicyVersion, Transport};
 
 use crate::network::{CONNECTORS, HUB, Network, SHOP};
 
-const MODEM: &str = "[[uplink]]\nname = 'modem'\nkind = 'lte'\ninterface = 'ms30'\nmetered = true";
+pub(crate) const MODEM: &str =
+    "[[uplink]]\nname = 'modem'\nkind = 'lte'\ninterface = 'ms30'\nmetered = true";
 
 /// From the fourth change on, an uplink gets the path of an earlier one.
 #[test]
@@ -189,7 +190,7 @@ fn get_modem_health(network: &mut Network) -> UplinkHealth {
 }
 
 /// Replaces the `[[uplink]]` tables of the hub's policy.
-fn push_entry(network: &mut Network, version: u64, entry: &str) {
+pub(crate) fn push_entry(network: &mut Network, version: u64, entry: &str) {
     let text = format!("{}{entry}", network.policy.get_text().unwrap());
     let policy = SignedPolicy::sign(&SigningKey::from_seed([9; 32]), PolicyVersion(version), &text);
     let now = network.now;

@@ -221,6 +221,11 @@ impl FlowTable {
         self.send_control(ControlMessage::Connected { flow: id, dscp });
     }
 
+    /// The state of an open flow.
+    pub fn get_summary(&self, id: FlowId) -> Option<FlowSummary> {
+        self.summarize(id, self.flows.get(&id)?)
+    }
+
     /// The opening of an open flow.
     pub fn get_opening(&self, id: FlowId) -> Option<FlowOpening> {
         self.flows.get(&id)?.opening

@@ -147,7 +147,11 @@ impl EdgeSockets {
             _ => PacketHeaders::parse_datagram(packet).map(|(_, payload)| payload),
         };
         let hop = if let Origin::Pool(hop) = origin { hop } else { PoolHop::default() };
-        let mut has_no_path = origin == Origin::Refused;
+        // The flow has counted its refusal of a datagram before a lookup has held that.
+        let mut has_no_path = origin == Origin::Refused
+            || (hop.held_at.is_some()
+                && payload.is_some()
+                && self.datagrams.find_flow(tuple).is_some_and(|it| !edge.has_datagram_path(it)));
         if let Some(payload) = payload.filter(|_| !has_no_path)
             && let Some(flow) = self.datagrams.find_flow(tuple)
         {

@@ -40,6 +40,11 @@ impl FlowTable {
         (!is_shed).then_some(profile)
     }
 
+    /// The profile of an open flow that no budget sheds.
+    pub(crate) fn get_sending_profile(&self, id: FlowId) -> Option<FlowProfile> {
+        self.flows.get(&id).filter(|flow| !flow.is_shed).map(|flow| flow.profile)
+    }
+
     fn record_datagram_activity(&mut self, now: Timestamp, id: FlowId) -> Option<&Flow> {
         let flow = self.flows.get_mut(&id).filter(|flow| flow.is_datagram_flow())?;
         flow.datagram_at = now;
