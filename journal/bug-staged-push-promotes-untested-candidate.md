@@ -17,10 +17,13 @@ command asked only for the shops' acknowledgements.
 One canary with a denial, or with newly rejected uplinks, rolls the push back. Before a promotion, every connector that a hub
 reaches must have acknowledged the version. A stopped connector blocks nothing.
 
+The first form rolled back every push after a connector was renamed (`audit-6`), because it acknowledged under the name in
+its configuration. Hubs and connectors now acknowledge under the name that the policy gives their key.
+
 ## Cost
 
 A connector with a full disk acknowledges nothing, so staged pushes roll back until that is repaired.
 
 ## Tests
 
-`console-8`, `staged-2`.
+`console-8`, `staged-2`, `audit-6`.

@@ -20,11 +20,12 @@ run_shell("host", "ln -s store d/link; echo '# A change.' >> d/policy.toml")
 edit_config("connector-1", '"../store"', '"../link"')
 gateways = {name: start_on_host(name) for name in ("hub-1", "hub-2", "connector-1", "shop-1")}
 run_setup("policy status --wait 20s")
+time.sleep(3)
 if IS_CONTROL:
     gateways["connector-1"].kill()
 else:
     run_shell("host", "rm d/link; touch d/link")
-time.sleep(8)
+time.sleep(5)
 status, output = run_on_host("policy push policy.toml --shop shop-1 --watch 5s")
 expected = "promoted" if IS_CONTROL else "connector-1 has not acknowledged"
 report_verdict(expected in output, f"status {status}, {output.splitlines()[-1]!r}")

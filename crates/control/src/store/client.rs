@@ -12,10 +12,10 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use nestgate_node::{StoreEvent, StoreRequest};
 use nestgate_policy::{MAX_SHOPS, SignedPolicy};
-use nestgate_wire::{PolicyVersion, Role};
+use nestgate_wire::{PolicyVersion, PublicKey, Role};
 
 use super::backend::WatchScope;
-use super::disk::PolicyFile;
+use super::disk::{PolicyFile, load_stored_policy};
 use super::inventory_follower::ViewChange;
 use super::rollback::PROOF_KEY;
 use super::{Acknowledgements, RestoredStore, Store, merge_acknowledgements};
@@ -114,11 +114,11 @@ pub fn start_store_client(
     if let Some(config) = store {
         let store = Arc::new(Store::open_as_gateway(config, gateway)?);
         let (reader, writer) = (Arc::clone(&store), Arc::clone(&store));
-        let name = gateway.name.clone();
+        let gateway = gateway.clone();
         client
             .spawn_thread("store-read", move |client| client.serve_reads(&reader, &read_queue))?;
         client.spawn_thread("store-report", move |client| {
-            client.serve_acknowledgements(&writer, &name, &acknowledgement_queue);
+            client.serve_acknowledgements(&writer, &gateway, &acknowledgement_queue);
         })?;
         let (copies, copy_queue) = mpsc::sync_channel(1);
         let copier = Arc::clone(&store);
@@ -133,6 +133,14 @@ pub fn start_store_client(
         client: Arc::clone(&client),
     });
     Ok(handles.collect())
+}
+
+/// The name that the policy on the disk gives `key`. A version can rename a hub or a connector.
+fn find_listed_name(config: &GatewayConfig, key: PublicKey) -> Option<String> {
+    let policy = load_stored_policy(config)?.verify(&config.policy_key).ok()?;
+    let hubs = policy.hubs().iter().map(|hub| (hub.key, &hub.name));
+    let mut entries = hubs.chain(policy.connectors().iter().map(|entry| (entry.key, &entry.name)));
+    entries.find(|entry| entry.0 == key).map(|(_, name)| name.clone())
 }
 
 /// Each request starts with its worker's index. Writes and acknowledgements are bounded by their
@@ -218,21 +226,26 @@ impl Client {
     fn serve_acknowledgements(
         &self,
         store: &Store,
-        own_name: &str,
+        config: &GatewayConfig,
         queue: &Receiver<(usize, String, PolicyVersion)>,
     ) {
+        let (own_name, own_key) =
+            (&config.name, config.read_key().map(|it| it.derive_public_key()));
         let mut worker_versions = vec![PolicyVersion::default(); self.workers.len()];
         let mut batch = Acknowledgements::new();
         while let Ok(first) = queue.recv() {
             std::thread::sleep(ACKNOWLEDGEMENT_DELAY);
             let mut first = Some(first);
             self.retry_operation("record acknowledgements", || {
-                for (worker_index, gateway, mut version) in
+                for (worker_index, mut gateway, mut version) in
                     first.take().into_iter().chain(queue.try_iter())
                 {
-                    if gateway == own_name {
+                    if gateway == *own_name {
                         worker_versions[worker_index] = version.max(worker_versions[worker_index]);
                         version = worker_versions.iter().copied().min().unwrap_or(version);
+                        let name =
+                            own_key.as_ref().ok().and_then(|key| find_listed_name(config, *key));
+                        gateway = name.unwrap_or(gateway);
                     }
                     merge_acknowledgements(
                         &mut batch,

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use nestgate_control::store::{PushOptions, StaleVersion};
 use nestgate_node::{Fault, HealthLevel};
 use nestgate_policy::{CanarySet, SignedPolicy, Stage};
-use nestgate_wire::{PathState, PolicyVersion, Role};
+use nestgate_wire::{PathState, PolicyVersion};
 
 use super::Operator;
 use super::acknowledgements::retry_read;
@@ -176,13 +176,15 @@ fn wait_for_connectors(
     sampler: &Sampler,
     version: PolicyVersion,
 ) -> anyhow::Result<Option<String>> {
+    // A hub keeps the name that a connector had when its tunnel began.
+    let policy = operator.read_policy()?;
     let deadline = Instant::now() + CONNECTOR_TIMEOUT;
     loop {
         let acknowledgements = operator.store.read_acknowledgements(&sampler.fleet.roster)?;
         let sample = sampler.take_sample();
         let workers = sample.snapshots.iter().flat_map(|snapshot| &snapshot.workers);
         let lagging = workers.flat_map(|worker| &worker.tunnels).find(|tunnel| {
-            tunnel.peer_role == Role::Connector
+            policy.connectors().iter().any(|connector| connector.name == tunnel.peer)
                 && tunnel.paths.iter().any(|path| path.state == PathState::Up)
                 && acknowledgements.get(&tunnel.peer).is_none_or(|it| *it < version)
         });
