@@ -166,6 +166,7 @@ pub(crate) fn is_unreachable_error(packet: &[u8]) -> bool {
 #[derive(Clone, Copy)]
 pub(crate) enum UnreachableCode {
     Host,
+    Port,
     Prohibited,
 }
 
@@ -182,6 +183,9 @@ pub(crate) fn build_unreachable_error(
     let (code_v4, code_v6) = match code {
         UnreachableCode::Host => {
             (icmpv4::DestUnreachableHeader::Host, icmpv6::DestUnreachableCode::Address)
+        }
+        UnreachableCode::Port => {
+            (icmpv4::DestUnreachableHeader::Port, icmpv6::DestUnreachableCode::Port)
         }
         UnreachableCode::Prohibited => (
             icmpv4::DestUnreachableHeader::FilterProhibited,

@@ -161,6 +161,9 @@ pub trait Edge: Gateway {
         false
     }
 
+    /// Tells the far application of a datagram flow that the local application's port is closed.
+    fn report_closed_port(&mut self, _now: Timestamp, _flow: FlowHandle) {}
+
     /// Copies what a new process needs to continue every flow. Call it when no event is queued.
     /// Afterwards, only one of the two gateways may run.
     fn export_state(&mut self) -> Result<EdgeState, HandoverError> {

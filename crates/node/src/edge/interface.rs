@@ -298,6 +298,10 @@ impl<Role: EdgeRole> Edge for Role {
         self.get_sessions().has_routed_flow(now, headers)
     }
 
+    fn report_closed_port(&mut self, now: Timestamp, flow: FlowHandle) {
+        self.get_sessions_mut().report_closed_port(now, flow);
+    }
+
     fn set_batch_time(&mut self, batch_time: Duration) {
         self.get_sessions_mut().batch_time = batch_time;
     }

@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::net::IpAddr;
 
+use etherparse::PacketBuilder;
 use nestgate_policy::{Decision, FIRST_USER_PORT, Policy, Protocol};
 use nestgate_proxy::{FlowProfile, ROUTED_MTU, Side};
 use nestgate_wire::{Class, FlowTuple, GatewayId, SpareCapacity, Timestamp};
@@ -18,7 +20,7 @@ use crate::packet::{
     PacketHeaders, PacketKind, UnreachableCode, build_unreachable_error, parse_source_address,
     reverse_tuple,
 };
-use crate::{FlowRequest, Refusal};
+use crate::{FlowHandle, FlowRequest, Refusal};
 
 /// The state of the routed packets of all sessions.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -126,6 +128,28 @@ impl<State> SessionTable<State> {
         };
         let shop = roster.find_by_address(headers.tuple.destination.ip());
         shop.is_some_and(|shop| self.is_tracked(now, shop.key.derive_id(), headers))
+    }
+
+    /// Sends the opener of `flow` a port-unreachable error that quotes an empty datagram. The client
+    /// of a forward has no address to which it could go.
+    pub(crate) fn report_closed_port(&mut self, now: Timestamp, flow: FlowHandle) -> Option<()> {
+        let (index, id) = *self.flows.get(&flow)?;
+        let FlowTuple { source, destination } =
+            self.peers[index].session.flows.get_opening(id)?.tuple;
+        let builder = match (source.ip(), destination.ip()) {
+            (from, _) if from.is_unspecified() => return None,
+            (IpAddr::V4(from), IpAddr::V4(to)) => {
+                PacketBuilder::ipv4(from.octets(), to.octets(), 1)
+            }
+            (IpAddr::V6(from), IpAddr::V6(to)) => {
+                PacketBuilder::ipv6(from.octets(), to.octets(), 1)
+            }
+            _ => return None,
+        };
+        let mut quote = Vec::new();
+        builder.udp(source.port(), destination.port()).write(&mut quote, &[]).ok()?;
+        self.send_error(now, index, &PacketHeaders::parse(&quote)?, &quote, UnreachableCode::Port);
+        Some(())
     }
 
     /// Decides whether a packet is the opener's or a reply; `None` if the policy denies its flow.

@@ -28,6 +28,8 @@ pub(super) type ControlBuffer = [u64; 16];
 pub(crate) struct ReceiveBatch {
     buffers: Vec<u8>,
     received: Vec<Received>,
+    /// Whether the latest [`receive`](Self::receive) has returned a port-unreachable error.
+    pub(crate) is_refused: bool,
 }
 
 /// The metadata of one datagram or GRO batch.
@@ -51,7 +53,7 @@ impl ReceiveBatch {
     pub(crate) fn new(capacity: usize) -> Self {
         let capacity = capacity.min(MAX_RECEIVE_BATCH_SIZE);
         let buffers = vec![0; capacity * BUFFER_SIZE];
-        Self { buffers, received: Vec::with_capacity(capacity) }
+        Self { buffers, received: Vec::with_capacity(capacity), is_refused: false }
     }
 
     /// Replaces the content with at most `max_count` queued messages. Returns whether the socket
@@ -60,7 +62,10 @@ impl ReceiveBatch {
         self.received.clear();
         let buffers = self.buffers.chunks_exact_mut(BUFFER_SIZE).take(max_count);
         let capacity = buffers.len();
-        match receive_messages(socket, buffers, 0, |received| self.received.push(received)) {
+        let result = receive_messages(socket, buffers, 0, |received| self.received.push(received));
+        self.is_refused =
+            result.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::ConnectionRefused);
+        match result {
             Ok(count) => count == capacity,
             // Any other error is the pending error of an ICMP message, which the call has cleared.
             Err(error) => error.kind() != io::ErrorKind::WouldBlock,

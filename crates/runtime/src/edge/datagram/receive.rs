@@ -6,13 +6,13 @@ use nestgate_node::{Edge, FlowRequest, PoolHop, Refusal};
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{Class, FlowTuple, Timestamp, Transport};
 
-use super::{Arrival, Datagrams, PendingDatagram, Route};
+use super::{Addresses, Arrival, Datagrams, PendingDatagram, Route};
 use crate::clock::get_time;
 use crate::edge::Ingress;
 use crate::edge::dispatch::Origin;
 use crate::edge::raw::RawSockets;
 use crate::edge::udp_packet::build_udp_packet;
-use crate::socket::ReceiveBatch;
+use crate::socket::{ReceiveBatch, to_ip_address};
 
 /// How often a flow's class is compared with the socket on which its datagrams arrive.
 const CLASS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +30,13 @@ impl Datagrams {
         let Some(socket) = self.sockets.get_mut(index) else { return };
         let step_count = self.wall_clock.get_step_count();
         socket.is_queued = batch.receive(&socket.socket, usize::MAX);
+        // The error for a preserved source is routed to it, but this one has reached only the socket.
+        if batch.is_refused
+            && let Some(addresses) = get_connected_addresses(&socket.socket)
+            && let Some(&flow) = self.handles.get(&addresses).and_then(|flows| flows.first())
+        {
+            edge.report_closed_port(get_time(), flow);
+        }
         self.wall_clock.detect_step();
         let has_valid_stamps = socket.step_count == self.wall_clock.get_step_count();
         if socket.is_queued {
@@ -149,4 +156,9 @@ impl Datagrams {
         let packet = build_udp_packet(arrival.tuple, arrival.traffic_class, arrival.payload);
         self.pending.extend(packet.map(|packet| PendingDatagram { packet, received_at, origin }));
     }
+}
+
+fn get_connected_addresses(socket: &socket2::Socket) -> Option<Addresses> {
+    let application = to_ip_address(&socket.peer_addr().ok()?).ok()?;
+    Some(Addresses { application, gateway: to_ip_address(&socket.local_addr().ok()?).ok()? })
 }
