@@ -1,13 +1,13 @@
 """`acknowledged_bytes` of the flow log are in the far host's receive queue, even if the connector
 is then killed.
 
-Trigger: a pool of three in the middle of a rollout: connector-3 still runs 23df9d0, whose binary
+Trigger: a pool of three in the middle of a rollout: one connector still runs 23df9d0, whose binary
 LATEST_RELEASE_BINARY names. A TCP connection between two shops uses only the other two connectors.
 Its sender writes 200,000 bytes while the receiver's shop is offline, and the receiver's connector
 is then paused for 5 s, and killed.
 Expected: the receiver has at least the bytes that the sender's shop counts as acknowledged.
 Failure: a second into the pause, the sender's connector acknowledges them all.
-CONTROL=1 runs the tested binary on connector-3 too.
+CONTROL=1 runs the tested binary on all.
 """
 
 import contextlib
@@ -63,28 +63,30 @@ exit_code, output = run_operator_command("policy push policy.toml")
 assert exit_code == 0, output
 launch_cluster()
 shops = {find_preferred_connector(shop): shop for shop in SHOP_NUMBERS}
-assert {1, 2} <= set(shops), "set-up failed: no shop prefers connector-1 or connector-2"
-kill_gateway("connector-3")
-launch_gateway("connector-3", binary=BINARY if IS_CONTROL else os.environ["LATEST_RELEASE_BINARY"])
+assert len(shops) > 1, "set-up failed: all shops prefer one connector"
+first, second = list(shops)[:2]
+second_name, old_name = f"connector-{second}", f"connector-{6 - first - second}"
+kill_gateway(old_name)
+launch_gateway(old_name, binary=BINARY if IS_CONTROL else os.environ["LATEST_RELEASE_BINARY"])
 time.sleep(5)
 
-address = get_lan_address(shops[2]), PORT
-listener = open_socket(f"lan-{shops[2]}", socket.SOCK_STREAM, address, timeout=5)
+address = get_lan_address(shops[second]), PORT
+listener = open_socket(f"lan-{shops[second]}", socket.SOCK_STREAM, address, timeout=5)
 listener.listen(1)
-sender = open_socket(f"lan-{shops[1]}", socket.SOCK_STREAM, timeout=5)
+sender = open_socket(f"lan-{shops[first]}", socket.SOCK_STREAM, timeout=5)
 sender.connect(address)
 receiver = listener.accept()[0]
 
-set_node_cut(f"shop-{shops[2]}", "wan0")
+set_node_cut(f"shop-{shops[second]}", "wan0")
 sender.sendall(bytes(LENGTH))
 time.sleep(3)
-acknowledged_before = get_acknowledged_bytes(shops[1])
-signal_gateway("connector-2", signal.SIGSTOP)
+acknowledged_before = get_acknowledged_bytes(shops[first])
+signal_gateway(second_name, signal.SIGSTOP)
 time.sleep(5)
-acknowledged_bytes = get_acknowledged_bytes(shops[1])
-kill_gateway("connector-2")
-launch_gateway("connector-2")
-set_node_cut(f"shop-{shops[2]}", False)
+acknowledged_bytes = get_acknowledged_bytes(shops[first])
+kill_gateway(second_name)
+launch_gateway(second_name)
+set_node_cut(f"shop-{shops[second]}", False)
 received_bytes = count_received_bytes(receiver)
 report_verdict(
     received_bytes >= acknowledged_bytes,
