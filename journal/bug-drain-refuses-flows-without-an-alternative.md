@@ -20,6 +20,9 @@ offers to open a flow in a lookup, with the same time limit, and ranks after eve
 forwards and its host's applications have no other connector, and are served likewise. A shop selects a draining
 connector if none is `Up`.
 
+A tester then found that a connector of `23df9d0` passes new flows to a draining one that precedes it in the shop's order,
+which took that for a refusal and opened them (`pool-19`). It now returns the packet once.
+
 ## Cost
 
 A steady arrival of connections toward the shops now prolongs the last connector's drain, as those from the shops did.
