@@ -9,6 +9,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use mimalloc::MiMalloc;
 
+/// The collections after which mimalloc frees the last empty page of a size class.
+const RETIRE_CYCLES: u32 = 32;
+
 static USES_SYSTEM: AtomicBool = AtomicBool::new(false);
 /// Counts the calls of [`request_thread_collections`].
 static REQUEST_COUNT: AtomicU32 = AtomicU32::new(0);
@@ -55,18 +58,19 @@ pub fn disable_automatic_purging() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, libc::c_long::MAX);
 }
 
-/// Makes each thread give up its empty pages at its next allocation. mimalloc keeps them per thread
-/// and size class, where no other thread can release them.
+/// Makes each thread collect its empty pages at its next allocation. mimalloc keeps them per thread
+/// and size class, where no other thread can release them, for up to [`RETIRE_CYCLES`] collections.
 pub(crate) fn request_thread_collections() {
     REQUEST_COUNT.fetch_add(1, Ordering::Relaxed);
 }
 
-/// The collection is not forced, so it makes no system call.
+/// A thread that has slept makes up for the requests that it has missed. A forced collection would
+/// need no repetition, but would purge the whole heap on this thread.
 fn collect_if_requested() {
     let count = REQUEST_COUNT.load(Ordering::Relaxed);
     if COLLECTED_COUNT.get() != count {
-        COLLECTED_COUNT.set(count);
-        mimalloc::collect(false);
+        let missed_count = count.wrapping_sub(COLLECTED_COUNT.replace(count));
+        (0..missed_count.min(RETIRE_CYCLES)).for_each(|_| mimalloc::collect(false));
     }
 }
 
@@ -158,13 +162,17 @@ mod tests {
             block.write_bytes(1, layout.size());
             (block as usize, layout)
         }));
-        run_on_other_thread(|| {
+        let free_blocks = |blocks: &[(usize, Layout)]| {
             // SAFETY: as above.
             blocks
                 .iter()
                 .for_each(|&(block, it)| unsafe { Allocator.dealloc(block as *mut _, it) });
-            request_thread_collections();
-        });
+        };
+        // mimalloc retires a page that its own thread empties, and does not notice another's frees.
+        let (local_blocks, remote_blocks) = blocks.split_at(blocks.len() / 2);
+        free_blocks(local_blocks);
+        run_on_other_thread(|| free_blocks(remote_blocks));
+        (0..RETIRE_CYCLES).for_each(|_| request_thread_collections());
         // SAFETY: as above.
         unsafe { Allocator.dealloc(Allocator.alloc(Layout::new::<u8>()), Layout::new::<u8>()) };
         run_on_other_thread(release_free_pages);

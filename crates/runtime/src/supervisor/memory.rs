@@ -18,8 +18,6 @@ const BURST_PAGE_COUNT: usize = 1024;
 const BURST_DURATION: Duration = Duration::from_secs(3);
 /// The time between releases otherwise. Each costs the workers a page fault per page that they reuse.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
-/// The other threads are asked for their empty pages this long before such a release.
-const COLLECTION_TIME: Duration = Duration::from_secs(2);
 /// A smaller heap gains under 1% from huge pages, which add about 20 MB to it.
 const MIN_HUGE_HEAP_BYTES: usize = 32 << 20;
 /// The CPU load in cores below which the gain of huge pages, about 3%, is not worth their memory.
@@ -30,9 +28,10 @@ pub(super) fn start_memory_thread() -> io::Result<()> {
     let statistics = File::open("/proc/self/statm").ok();
     let (mut previous_count, mut burst_at, mut released_at) = (0, Instant::now(), Instant::now());
     let (mut previous_cpu_time, mut has_huge_pages) = (read_cpu_time(), false);
-    let (mut peak_heap_bytes, mut is_collection_requested) = (0, false);
+    let mut peak_heap_bytes = 0;
     let manage_memory = move || loop {
         thread::sleep(POLL_INTERVAL);
+        allocator::request_thread_collections();
         let page_count = statistics.as_ref().and_then(count_anonymous_pages).unwrap_or(0);
         if page_count > std::mem::replace(&mut previous_count, page_count) + BURST_PAGE_COUNT {
             burst_at = Instant::now();
@@ -47,14 +46,9 @@ pub(super) fn start_memory_thread() -> io::Result<()> {
             has_huge_pages = !has_huge_pages;
             allocator::set_huge_pages(has_huge_pages);
         }
-        if released_at.elapsed() >= RELEASE_INTERVAL - COLLECTION_TIME
-            && !std::mem::replace(&mut is_collection_requested, true)
-        {
-            allocator::request_thread_collections();
-        }
         if burst_at.elapsed() < BURST_DURATION || released_at.elapsed() >= RELEASE_INTERVAL {
             allocator::release_free_pages();
-            (released_at, is_collection_requested) = (Instant::now(), false);
+            released_at = Instant::now();
         }
     };
     thread::Builder::new().name("memory".to_owned()).spawn(manage_memory).map(drop)
