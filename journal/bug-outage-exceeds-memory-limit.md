@@ -21,26 +21,36 @@ Sessions in an outage published what their streams could still take, and windows
 A first buffer of 16 KiB offered under ten segments. A sender that wrote 9,601 bytes and reset its connection then lost 81
 of them, which `reset_follows_the_bytes_before_it` caught.
 
+Counting every enlarged socket in full made the limit hard, and an independent model tester found three regressions in it.
+40 idle connections held another shop's download to 5.4 instead of 86 Mbit/s (`audit-7`), and with more of them its bulk was refused (`audit-8`). After an upgrade with 6,000 idle
+connections, all bulk was refused, and a small limit reset some (`audit-1`). Such a buffer now counts only in an outage, and
+only against sessions in one. An empty socket causes no eviction.
+
 ## Fix
 
 - The handshake offers a window of 15 KiB, whose buffer counts from the admission. The buffer is set and unlocked again,
-  because a locked one would also select the window scale. It grows only while the budget has room.
+  because a locked one would also select the window scale.
 - Each growth of a session's buffers is published at once, and each read consults the sum. A stream without recent
-  deliveries gets 320 KiB, 32 KiB or 2 KiB. That needs no detection of the outage, and a healthy stream still earns its window.
-- Memory beyond an owner's share does not count against the others. They would otherwise crawl at 2 KiB, and never cause the
+  deliveries gets 320 KiB, 32 KiB or 1 KiB. That needs no detection of the outage, and a healthy stream still earns its window.
+- Memory beyond an owner's share does not count against the others. They would otherwise crawl at 1 KiB, and never cause the
   eviction that frees it.
 - The memory of a session in an outage causes no eviction.
 
-The case now ends with 10 MB in the process, 5 MB in the sockets and no reset.
+The case now ends with no reset, within the limit.
 
 ## Cost
 
 - An idle stream counts as 24 KiB instead of 4, so the default limit admits about 25,000 streams of video and bulk.
-- Beyond about 1,000 streams that have written bursts, or 2,500 of any kind, a new stream's LAN window stays at 7 to 15 KiB
-  until its first deliveries. Beyond about 8,000, its window across the tunnel starts at 32 KiB. These figures are calculated.
+- Above a sixteenth of the limit, or about 2,000 streams, a new stream's LAN window stays at 7 to 15 KiB until its first
+  deliveries. These figures are calculated.
 - A stream that was idle for 8 s starts again with the first window.
+
+## What remains
+
+A socket that a fast transfer has enlarged keeps its window. If many fill at once, they exceed the limit (`buffers-4`). That
+resets no flow once the outage is detected, which takes up to 2 s.
 
 ## Tests
 
-The case, `streams_that_fill_before_an_outage_is_detected_stay_within_the_limit`, `outage_causes_no_eviction_in_any_session`
+`buffers-2`, `audit-1`, `audit-7`, `audit-8`, `streams_that_fill_before_an_outage_is_detected_stay_within_the_limit`, `outage_causes_no_eviction_in_any_session`
 and `writer_beside_idle_streams_or_after_urgent_bytes_continues_in_an_outage`.

@@ -32,22 +32,21 @@ pub struct ResourceBudget {
     excess_memory: AtomicUsize,
     /// The part of `memory` that the flows of video and bulk hold.
     elastic_memory: AtomicUsize,
-    /// The part of `memory` that sessions in an outage hold.
-    outage_memory: AtomicUsize,
-    /// What the sockets can take beyond `memory`, and what buffers have taken since its measurement.
+    /// The part of `memory` that causes no eviction: that of sessions in an outage, and of empty sockets.
+    exempt_memory: AtomicUsize,
+    /// What buffers have taken since the measurement of `memory`.
     expected_memory: AtomicUsize,
-    /// What the streams can take into the process with the smallest regular window.
-    window_memory: AtomicUsize,
+    /// What the sockets of sessions in an outage can take beyond `memory`.
+    outage_socket_memory: AtomicUsize,
     /// The memory of the largest owner of each session that is large enough to lose flows.
     evictable_memories: Mutex<Vec<usize>>,
 }
 
-/// What the gateway would hold if all senders wrote until they block, in bytes.
+/// The gateway's memory between two measurements, in bytes.
 pub(crate) struct Projection {
-    /// If the process took no further bytes from the sockets.
-    pub(crate) with_sockets: usize,
-    /// If each stream also filled the smallest regular window.
-    pub(crate) with_windows: usize,
+    pub(crate) current: usize,
+    /// If all sockets of the sessions in an outage filled.
+    pub(crate) in_outage: usize,
     /// The part of both that owners and shops hold beyond their shares.
     pub(crate) excess: usize,
 }
@@ -72,12 +71,12 @@ pub(crate) struct Reservation {
     excess_memory: usize,
     /// Its part of [`ResourceBudget::elastic_memory`].
     elastic_memory: usize,
-    /// Its part of [`ResourceBudget::outage_memory`].
-    outage_memory: usize,
+    /// Its part of [`ResourceBudget::exempt_memory`].
+    exempt_memory: usize,
     /// Its part of [`ResourceBudget::expected_memory`].
     expected_memory: usize,
-    /// Its part of [`ResourceBudget::window_memory`].
-    window_memory: usize,
+    /// Its part of [`ResourceBudget::outage_socket_memory`].
+    outage_socket_memory: usize,
     /// Its element of [`ResourceBudget::evictable_memories`].
     evictable_memory: Option<usize>,
 }
@@ -91,9 +90,9 @@ impl ResourceBudget {
             memory: AtomicUsize::new(0),
             excess_memory: AtomicUsize::new(0),
             elastic_memory: AtomicUsize::new(0),
-            outage_memory: AtomicUsize::new(0),
+            exempt_memory: AtomicUsize::new(0),
             expected_memory: AtomicUsize::new(0),
-            window_memory: AtomicUsize::new(0),
+            outage_socket_memory: AtomicUsize::new(0),
             evictable_memories: Mutex::default(),
         }
     }
@@ -128,9 +127,9 @@ impl Reservation {
             usage: Resources::default(),
             excess_memory: 0,
             elastic_memory: 0,
-            outage_memory: 0,
+            exempt_memory: 0,
             expected_memory: 0,
-            window_memory: 0,
+            outage_socket_memory: 0,
             evictable_memory: None,
         }
     }
@@ -165,29 +164,29 @@ impl Reservation {
         self.set_expected_memory(self.expected_memory + length);
     }
 
-    pub(crate) fn set_window_memory(&mut self, memory: usize) {
-        set_part(&self.budget.window_memory, &mut self.window_memory, memory);
+    pub(crate) fn set_outage_socket_memory(&mut self, memory: usize) {
+        set_part(&self.budget.outage_socket_memory, &mut self.outage_socket_memory, memory);
     }
 
-    pub(crate) fn set_outage_memory(&mut self, memory: usize) {
-        set_part(&self.budget.outage_memory, &mut self.outage_memory, memory);
+    pub(crate) fn set_exempt_memory(&mut self, memory: usize) {
+        set_part(&self.budget.exempt_memory, &mut self.exempt_memory, memory);
     }
 
     pub(crate) fn get_projection(&self) -> Projection {
-        let ResourceBudget { memory, expected_memory, window_memory, excess_memory, .. } =
+        let ResourceBudget { memory, expected_memory, outage_socket_memory, excess_memory, .. } =
             &*self.budget;
-        let with_sockets = memory.load(Ordering::Relaxed) + expected_memory.load(Ordering::Relaxed);
+        let current = memory.load(Ordering::Relaxed) + expected_memory.load(Ordering::Relaxed);
         Projection {
-            with_sockets,
-            with_windows: with_sockets + window_memory.load(Ordering::Relaxed),
+            current,
+            in_outage: current + outage_socket_memory.load(Ordering::Relaxed),
             excess: excess_memory.load(Ordering::Relaxed),
         }
     }
 
-    /// The bytes that an eviction must free. An outage causes none, also in another session.
+    /// The bytes that an eviction must free.
     pub(crate) fn get_memory_over_limit(&self) -> usize {
-        let outage_memory = self.budget.outage_memory.load(Ordering::Relaxed);
-        self.budget.get_usage().memory.saturating_sub(self.budget.limit.memory + outage_memory)
+        let exempt_memory = self.budget.exempt_memory.load(Ordering::Relaxed);
+        self.budget.get_usage().memory.saturating_sub(self.budget.limit.memory + exempt_memory)
     }
 
     /// The memory of this session and of the gateway that no flow of video or bulk holds.
@@ -232,9 +231,9 @@ impl Drop for Reservation {
         self.set_usage(Resources::default());
         self.set_excess_memory(0);
         self.set_elastic_memory(0);
-        self.set_outage_memory(0);
+        self.set_exempt_memory(0);
         self.set_expected_memory(0);
-        self.set_window_memory(0);
+        self.set_outage_socket_memory(0);
         self.set_evictable_memory(None);
     }
 }

@@ -104,9 +104,6 @@ impl FlowTable {
         match compute_headroom(&self.reservation, self.side, owner.class, usage) {
             Resources { flow_count: 0, .. } => return Err(Limit::Flows),
             Resources { memory: 0, .. } => return Err(Limit::Memory),
-            _ if owner.class >= Class::Video && self.is_memory_committed(owner.class) => {
-                return Err(Limit::Memory);
-            }
             _ => {}
         }
         let mut session_usage = self.reservation.get_usage();
@@ -216,7 +213,7 @@ impl FlowTable {
     }
 
     fn measure_usage(&mut self, now: Timestamp) {
-        let (mut expected_memory, mut window_memory) = (0, 0);
+        let (mut uncounted_memory, mut empty_memory) = (0, 0);
         let mut session_usage = Resources { flow_count: 0, memory: self.queued_packet_bytes };
         self.owners.values_mut().for_each(|state| state.usage = Resources::default());
         for flow in self.flows.values() {
@@ -227,14 +224,22 @@ impl FlowTable {
                 usage.memory += memory;
             }
             if !flow.is_datagram_flow() {
-                expected_memory += flow.window.get_uncounted_socket_memory();
-                window_memory += MIN_WINDOW.saturating_sub(flow.stream.send.get_length());
+                uncounted_memory += flow.window.get_uncounted_socket_memory();
+                empty_memory += if flow.window.is_blocked() { 0 } else { MIN_SOCKET_BUFFER };
             }
         }
-        self.reservation.set_expected_memory(expected_memory);
-        self.reservation.set_window_memory(window_memory);
+        self.reservation.set_expected_memory(0);
+        self.reservation.set_outage_socket_memory(if self.is_peer_unreachable {
+            uncounted_memory
+        } else {
+            0
+        });
         let is_in_outage = now < self.outage_until;
-        self.reservation.set_outage_memory(if is_in_outage { session_usage.memory } else { 0 });
+        self.reservation.set_exempt_memory(if is_in_outage {
+            session_usage.memory
+        } else {
+            empty_memory
+        });
         self.owners.retain(|_, state| state.usage.memory > 0);
         self.reservation.set_usage(session_usage);
         let limit = self.reservation.budget.get_limit().memory;

@@ -1,12 +1,10 @@
 //! Keeps the bytes that senders can still write within the gateway's memory limit.
 //!
 //! All streams can fill at once, as in an outage, and TCP cannot retract a socket's window. So a
-//! socket's buffer counts from when it is offered, and a stream without deliveries takes the fewer
+//! socket's first buffer counts from the admission, and a stream without deliveries takes the fewer
 //! bytes into the process the less memory is left. Each read checks that, for all sessions together.
 
 use std::time::Duration;
-
-use nestgate_wire::Class;
 
 use super::window::{INITIAL_WINDOW, MIN_WINDOW};
 use super::{Flow, FlowTable};
@@ -15,9 +13,8 @@ use crate::flow::budget::get_class_limit;
 /// How much of the memory limit is left for a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Scarcity {
-    /// Three quarters of the limit would hold all sockets, and [`MIN_WINDOW`] of each stream.
+    /// At least a quarter.
     Ample,
-    /// The limit would hold all sockets.
     Short,
     Exhausted,
 }
@@ -28,7 +25,7 @@ impl Scarcity {
         match self {
             Self::Ample => INITIAL_WINDOW,
             Self::Short => MIN_WINDOW,
-            Self::Exhausted => 2 << 10,
+            Self::Exhausted => 1 << 10,
         }
     }
 
@@ -44,21 +41,17 @@ impl Scarcity {
 }
 
 impl FlowTable {
-    /// Whether the sockets could fill the limit of `class`, also after an eviction.
-    pub(super) fn is_memory_committed(&self, class: Class) -> bool {
-        let limit = get_class_limit(self.reservation.budget.get_limit().memory, class);
-        let projection = self.reservation.get_projection();
-        projection.with_sockets.saturating_sub(projection.excess) > limit
-    }
-
     pub(super) fn get_scarcity(&self, flow: &Flow) -> Scarcity {
         let limit = get_class_limit(self.reservation.budget.get_limit().memory, flow.profile.class);
         let projection = self.reservation.get_projection();
         // An eviction frees the memory beyond a share for the owners that have headroom.
         let freed = if flow.window.limit > MIN_WINDOW { projection.excess } else { 0 };
-        if projection.with_windows.saturating_sub(freed) <= limit / 4 * 3 {
+        let memory =
+            if self.is_peer_unreachable { projection.in_outage } else { projection.current };
+        let memory = memory.saturating_sub(freed);
+        if memory <= limit / 4 * 3 {
             Scarcity::Ample
-        } else if projection.with_sockets.saturating_sub(freed) <= limit {
+        } else if memory <= limit {
             Scarcity::Short
         } else {
             Scarcity::Exhausted

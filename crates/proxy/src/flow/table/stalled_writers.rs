@@ -38,8 +38,7 @@ impl FlowTable {
             let blocked_time = now - flow.window.get_block_start()?;
             let schedules: &[_] = match self.get_scarcity(flow) {
                 Scarcity::Ample if self.is_peer_unreachable => &[OUTAGE_SCHEDULE, STALL_SCHEDULE],
-                Scarcity::Ample | Scarcity::Short => &[STALL_SCHEDULE],
-                Scarcity::Exhausted => &[],
+                _ => &[STALL_SCHEDULE],
             };
             let length = flow.stream.send.get_length() + flow.window.get_credit_step();
             let is_due = |it: &&Schedule| blocked_time >= it.interval && length <= it.max_length;

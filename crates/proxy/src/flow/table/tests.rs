@@ -192,7 +192,8 @@ fn idle_flows_that_all_fill_lose_only_their_owners_excess() {
     for _ in 0..10 {
         newcomers.into_iter().for_each(|id| fill_stream(&mut pair.tables[SHOP], id));
         pair.exchange();
-        assert!(budget.get_usage().memory <= 20 << 20, "{:?}", budget.get_usage());
+        let usage = budget.get_usage();
+        assert!((19 << 20..=20 << 20).contains(&usage.memory), "{usage:?}");
     }
     assert!(!pair.ends[CONNECTOR].is_empty());
     assert!(pair.ends[CONNECTOR].iter().all(|(id, _)| ids.contains(id)));
@@ -575,5 +576,26 @@ fn socket_buffer_grows_with_a_burst_only_while_memory_is_ample() {
         let id = open_stream(&mut table, 1, Class::Bulk).unwrap();
         table.write_stream(id, &vec![0; length]);
         assert_eq!(table.get_socket_buffer_size(id), Some(expected_size));
+    }
+}
+
+#[test]
+fn idle_streams_of_an_earlier_release_are_neither_evicted_nor_in_the_way() {
+    for (memory, admits_stream) in [(64 << 20, true), (16 << 20, false)] {
+        let mut table = FlowTable::new(Side::Connector);
+        for _ in 0..1000 {
+            let id = open_stream(&mut table, 1, Class::Bulk).unwrap();
+            table.flows.get_mut(&id).unwrap().window = Window::with_burst_buffer();
+        }
+        table.set_budget(create_budget(1 << 20, memory));
+        table.run_maintenance(Timestamp::ZERO);
+        assert_eq!(table.get_flow_count(), 1000);
+        if admits_stream {
+            let id = open_stream(&mut table, 2, Class::Bulk).unwrap();
+            assert_eq!(table.poll_write_capacity(id), 128 << 10);
+            table.flows.get_mut(&id).unwrap().window.record_delivery(Timestamp::ZERO, 4 << 20);
+            table.apply_window(Timestamp::ZERO, id);
+            assert!(table.get_socket_buffer_size(id) >= Some(256 << 10));
+        }
     }
 }

@@ -205,10 +205,7 @@ impl FlowTable {
         let Some(flow) = self.flows.get(&id) else { return };
         let size = flow.window.get_needed_socket_buffer();
         if size > flow.window.socket_buffer_size {
-            let limit = self.reservation.budget.get_limit().memory;
-            if self.reservation.get_projection().with_sockets + size <= limit / 2 {
-                self.enlarge_socket_buffer(id, size);
-            }
+            self.enlarge_socket_buffer(id, size);
         }
         self.wake_writer(now, id);
     }
@@ -218,14 +215,13 @@ impl FlowTable {
         let size = if self.has_spare_memory() { INITIAL_SOCKET_BUFFER } else { MIN_SOCKET_BUFFER };
         if let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.is_datagram_flow()) {
             flow.window.socket_buffer_size = size;
-            self.reservation.add_expected_memory(size - MIN_SOCKET_BUFFER);
         }
     }
 
     /// Whether a socket buffer may be larger than its stream's deliveries need.
     fn has_spare_memory(&self) -> bool {
         let limit = self.reservation.budget.get_limit().memory;
-        self.reservation.get_projection().with_windows + BURST_SOCKET_BUFFER <= limit / 4
+        self.reservation.get_projection().current + BURST_SOCKET_BUFFER <= limit / 16
     }
 
     /// Enlarges the socket buffer after a write of `length` bytes, if more may follow than it holds.
@@ -240,8 +236,7 @@ impl FlowTable {
 
     fn enlarge_socket_buffer(&mut self, id: FlowId, size: usize) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        let previous = std::mem::replace(&mut flow.window.socket_buffer_size, size);
-        self.reservation.add_expected_memory(size - previous);
+        flow.window.socket_buffer_size = size;
         self.events.push_back(SessionEvent::SocketBufferResized(id, size));
     }
 
