@@ -1,6 +1,6 @@
-# Datagrams that overflow a gateway's socket drew no refusal
+# Datagrams that overflow a gateway's socket draw no refusal (open)
 
-Known from the boundaries of promise 3. The cases are `overload-4` (paused), `overflow-1` (slow) and `overflow-2` (open).
+Known from the boundaries of promise 3. The case is `overload-4`.
 
 ## Symptom
 
@@ -12,31 +12,27 @@ drew no error. A shop that ran for 1 ms in every 0.5 s discarded 3,887 of 9,600.
 The kernel drops a datagram that does not fit into the socket's buffer, and only counts it. A refusal must quote the
 datagram, so the gateway cannot send one afterwards.
 
-## Fix
+## What no fix can do
 
-The kernel's rules refuse the datagrams of a TPROXY socket that has no heartbeat. A worker sends one per socket and second,
-as a packet that renews an element with a timeout of 2 s. It withdraws the element while its socket is half full of expired
-datagrams.
+A gateway that reads more slowly than datagrams arrive overflows any finite buffer. Only the kernel can refuse the rest, within
+`net.ipv4.icmp_msgs_per_sec`, and only where the gateway has rules.
 
-Three details keep a healthy gateway, and the refusals that it already sent, from harm:
+## Failed attempt: a heartbeat (`3eed2785`, undone)
 
-- The rule applies only to sockets in a second set, which the same heartbeat fills. A new table thus refuses nothing.
-- A worker empties that set before a handover, because a successor of an earlier release keeps the rules at first.
-- The rule takes only 90% of `net.ipv4.icmp_msgs_per_sec`. The rest goes to the socket, and is refused on resumption as before.
+A worker sent one packet per socket and second, which renewed a set element with a timeout of 2 s. It withdrew the element while
+the socket was half full of expired datagrams. Without the element, a rule rejected datagrams at up to 90% of the kernel's limit.
+A second set armed the rule, so a new table and a successor of an earlier release refused nothing.
 
-## Rejected on paper
+Both shops above then discarded no datagram silently. But an independent model tester found three regressions:
 
-A credit of datagrams per socket, as a `limit` in a set element that the worker deletes, would follow the socket's level
-exactly. But deleted elements stay in their hash chain for up to a second, and a fast socket needs hundreds of renewals in
-that time.
+| case | trigger | result |
+| --- | --- | --- |
+| `audit-3` | the sender is on the gateway's host, or `icmp_ratelimit` has its default | `reject` sent no error for 351 to 387 of 900 datagrams in a pause of 5.5 s |
+| `audit-4` | the sender uses `UDP_SEGMENT` | one error per batch, so 327 of 900 were silent |
+| `audit-5` | a full conntrack table drops the heartbeats | a healthy connector refused every datagram of its calls |
 
-## Cost
+The socket's buffer refuses all datagrams of the first two. An earlier hook would fix the third, but any other loss of heartbeats
+would again stop all calls, which is worse than the bug. These cases stay, for the next attempt.
 
-One set lookup per real-time datagram, four packets per worker and second, and the kernel module `nft_limit`. Not measured.
-
-## What remains
-
-- Only the kernel can refuse what a gateway does not read. An excess above its ICMP limit stays silent once the socket is
-  full, unless the operator raises that limit.
-- The socket of a UDP forward, or of a flow whose source is not preserved, has no heartbeat. A gateway with only forwards has
-  no rules and no privilege to install any, and a socket cannot make the kernel refuse what it has no room for.
+That attempt should reject only what the socket cannot hold, such as after a count of datagrams without a heartbeat. It also
+needs a way for a healthy worker to notice that its heartbeats are lost.

@@ -10,7 +10,6 @@ pub(crate) mod firewall;
 mod forward_filter;
 mod guard;
 mod guard_config;
-mod heartbeat;
 mod input_barrier;
 mod interfaces;
 mod lan;
@@ -46,7 +45,6 @@ pub(crate) use self::forward_filter::{
 pub(crate) use self::guard::{check_guard, check_uplink_overlaps};
 pub use self::guard::{install_guard, remove_stale_rules};
 pub(crate) use self::guard_config::GuardConfig;
-pub(crate) use self::heartbeat::{Heartbeat, compute_socket_mark};
 pub(crate) use self::interfaces::list_host_routes;
 use self::lan::LanInstaller;
 use self::prefixes::RulePlan;

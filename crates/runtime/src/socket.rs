@@ -127,18 +127,8 @@ pub(crate) fn get_unacknowledged_length(socket: &Socket) -> io::Result<u64> {
 }
 
 /// The messages that the kernel has not queued on `socket`, modulo 2^32.
-pub(crate) fn count_dropped_messages(socket: &Socket) -> u32 {
-    get_memory_info(socket)[libc::SK_MEMINFO_DROPS as usize]
-}
-
-/// Whether the queued messages take over half of the memory that `socket` may have for them.
-pub(crate) fn is_receive_buffer_half_full(socket: &Socket) -> bool {
-    let values = get_memory_info(socket);
-    values[libc::SK_MEMINFO_RMEM_ALLOC as usize] > values[libc::SK_MEMINFO_RCVBUF as usize] / 2
-}
-
 #[expect(unsafe_code)]
-fn get_memory_info(socket: &Socket) -> [u32; libc::SK_MEMINFO_DROPS as usize + 1] {
+pub(crate) fn count_dropped_messages(socket: &Socket) -> u32 {
     let mut values = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
     let mut length = size_of_val(&values) as libc::socklen_t;
     // SAFETY: the kernel writes at most `length` bytes to `values`. A failure leaves zeros.
@@ -146,7 +136,7 @@ fn get_memory_info(socket: &Socket) -> [u32; libc::SK_MEMINFO_DROPS as usize + 1
         let value = values.as_mut_ptr().cast();
         libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, value, &mut length)
     };
-    values
+    values[libc::SK_MEMINFO_DROPS as usize]
 }
 
 /// The kernel's statistics of a TCP socket.

@@ -4,7 +4,6 @@
 //! has a socket of its own, so that a flood of it neither delays nor displaces voice.
 
 mod handover;
-mod heartbeat;
 mod order;
 mod receive;
 
@@ -27,7 +26,6 @@ use socket2::{Socket, Type};
 use tracing::debug;
 
 pub(super) use self::handover::DatagramFlowState;
-use self::heartbeat::HeartbeatSender;
 use self::order::ArrivalOrder;
 use super::backlog_barrier::BacklogBarrier;
 use super::dispatch::Origin;
@@ -96,8 +94,6 @@ pub(super) struct Datagrams {
     step_count: u64,
     pub(super) neighbors: Neighbors,
     barrier: BacklogBarrier,
-    /// Present at a gateway that intercepts.
-    heartbeats: Option<HeartbeatSender>,
     /// Datagrams that wait for their next hop's link-layer address or for `barrier`, in their order.
     held: VecDeque<Delivery>,
     retry_at: Timestamp,
@@ -113,8 +109,6 @@ struct DatagramSocket {
     is_queued: bool,
     /// Its flow has ended, and it is removed once it is empty.
     is_closing: bool,
-    /// Whether the kernel refuses further datagrams, because this worker lags behind.
-    is_overloaded: bool,
     /// When a datagram was last read from it.
     read_at: Timestamp,
     /// The wall clock's step count when the socket was last empty.
@@ -178,7 +172,6 @@ impl Datagrams {
             wall_clock,
             neighbors: Neighbors::open(registry, options.get_mark())?,
             barrier: BacklogBarrier::open(),
-            heartbeats: options.is_intercepting.then(HeartbeatSender::open).transpose()?,
             held: VecDeque::new(),
             retry_at: Timestamp::ZERO,
             lingering: VecDeque::new(),
@@ -355,7 +348,6 @@ impl Datagrams {
     pub(super) fn handle_tick(&mut self) {
         // A handover, even one that has failed, leaves them disabled.
         self.enable_video_sockets(true);
-        self.renew_heartbeats();
         self.neighbors.remove_expired(get_time());
         self.flows.release_spare_capacity();
         self.handles.release_spare_capacity();
@@ -497,7 +489,6 @@ impl Datagrams {
             priority: Priority::Urgent,
             is_queued,
             is_closing,
-            is_overloaded: false,
             read_at: Timestamp::ZERO,
             step_count,
         }))

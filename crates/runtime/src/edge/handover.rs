@@ -36,7 +36,6 @@ impl EdgeSockets {
         self.tcp.start_pending_connections(edge);
         // A successor of another release may not read them, and keeps the kernel's rules at first.
         self.datagrams.enable_video_sockets(false);
-        self.datagrams.suspend_heartbeats();
         let mut sockets = Vec::new();
         let state = WorkerState {
             edge: edge.export_state()?,

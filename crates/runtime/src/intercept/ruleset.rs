@@ -9,7 +9,6 @@ use nestgate_control::bypass::CONTROL_PRIORITY;
 use nestgate_policy::{Opener, PortRange, Protocol, Rule, is_same_name};
 use nestgate_wire::{Class, Role, Transport};
 
-use super::heartbeat::{build_heartbeat_items, build_output_rule, build_socket_verdict};
 use super::prefixes::RulePlan;
 use super::{
     BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK, TRANSIT_MARK, TUN_MTU,
@@ -30,7 +29,7 @@ const NO_ROUTE: &str = "fib daddr oif missing";
 const HOST_PRIORITY: &str = "6e68:0";
 /// Matches what a socket on a wildcard address receives, and no intercepted packet.
 const FOR_HOST: &str = "fib daddr type { local, broadcast, multicast, anycast }";
-pub(super) const REJECT: &str = "reject with icmpx host-unreachable";
+const REJECT: &str = "reject with icmpx host-unreachable";
 /// What the host needs to keep an uplink whose subnet lies within an intercepted prefix.
 const LINK_MAINTENANCE: [&str; 2] = [
     "icmpv6 type { nd-neighbor-solicit, nd-neighbor-advert } accept",
@@ -73,7 +72,6 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
         )
     });
     let output = [
-        vec![build_output_rule()],
         remember_replies,
         vec![format!("meta mark {TRANSIT_MARK} accept")],
         build_connector_output(inputs),
@@ -83,7 +81,6 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
         build_host_output(inputs),
         build_for_tunnel_prefixes("fib daddr type != local jump classify"),
     ];
-    items.extend(build_heartbeat_items());
     items.extend([
         build_containment_chain(inputs, plan),
         build_flow_set_chain("realtime"),
@@ -444,17 +441,15 @@ fn build_proxy_rules(inputs: &RuleInputs) -> Vec<String> {
     // An injected ICMP error belongs to one of the gateway's TCP sockets.
     rules.push("meta l4proto { icmp, icmpv6 } accept".to_owned());
     for (index, worker) in inputs.workers.iter().enumerate().rev() {
-        for (Family { header, loopback, is_ipv6, .. }, ports) in FAMILIES.iter().zip(worker.ports) {
+        for (Family { header, loopback, .. }, ports) in FAMILIES.iter().zip(worker.ports) {
             let set = if index == 0 { "tunnel".to_owned() } else { format!("worker{index}") };
             let Some(ports) = ports else { continue };
             let is_video = format!("udp {} @video_{header}", format_flow_key(header));
-            for (condition, port, verdict) in [
-                ("tcp", ports.tcp, "accept".to_owned()),
-                (&is_video, ports.video, build_socket_verdict(*is_ipv6, ports.video)),
-                ("udp", ports.udp, build_socket_verdict(*is_ipv6, ports.udp)),
-            ] {
+            for (condition, port) in
+                [("tcp", ports.tcp), (&is_video, ports.video), ("udp", ports.udp)]
+            {
                 rules.push(format!(
-                    "{header} daddr @{set}_{header} meta l4proto {condition} tproxy {header} to {loopback}:{port} {verdict}"
+                    "{header} daddr @{set}_{header} meta l4proto {condition} tproxy {header} to {loopback}:{port} accept"
                 ));
             }
         }

@@ -45,7 +45,6 @@ impl Datagrams {
             socket.step_count = step_count;
         }
         let now = get_time();
-        let mut age = Duration::ZERO;
         for (received, payload) in batch.iter_mut() {
             self.sockets[index].read_at = now;
             let Some(destination) = received.local else { continue };
@@ -58,7 +57,6 @@ impl Datagrams {
             let stamp = received.wall_nanos.filter(|_| has_valid_stamps);
             let received_at = stamp
                 .map_or(Timestamp::ZERO, |stamp| self.wall_clock.convert_stamp(stamp).min(now));
-            age = now - received_at;
             if self.send_arrival(edge, raw, now, index, &arrival, received_at).is_err() {
                 let Arrival { tuple, payload, .. } = arrival;
                 raw.report_datagram(tuple.source, tuple.destination, payload.len(), payload);
@@ -66,7 +64,6 @@ impl Datagrams {
                 crate::residence::record_arrival(stamp);
             }
         }
-        self.update_overload(index, age);
         if self.sockets[index].is_closing && !self.sockets[index].is_queued {
             self.sockets.remove(index);
         }
