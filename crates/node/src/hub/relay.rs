@@ -26,6 +26,9 @@ impl Hub {
         let source = Some(packet.get_source());
         shop.tunnel.handle_packet(now, packet.arrival, header, source, packet.bytes, |item| {
             let result = match item {
+                Received::Relay(relay, _) if self.stalls.is_stale(packet.arrival.time, relay) => {
+                    Err(DropCause::QueueFull)
+                }
                 Received::Relay(relay, payload) => {
                     self.realtime_packet_count += u64::from(relay.realtime);
                     let leg = self.connectors.find_leg(relay.peer, shop_id).and_then(|leg| {
@@ -83,6 +86,9 @@ impl Hub {
         let source = Some(packet.get_source());
         leg.tunnel.handle_packet(now, packet.arrival, header, source, packet.bytes, |item| {
             let result = match item {
+                Received::Relay(relay, _) if self.stalls.is_stale(packet.arrival.time, relay) => {
+                    Err(DropCause::QueueFull)
+                }
                 Received::Relay(relay, _) if relay.realtime && realtime_admission.is_err() => {
                     realtime_admission
                 }

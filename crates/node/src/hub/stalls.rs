@@ -3,7 +3,8 @@
 
 use std::time::Duration;
 
-use nestgate_wire::Timestamp;
+use nestgate_wire::frame::RelayHeader;
+use nestgate_wire::{Class, Timestamp};
 
 use super::Hub;
 use crate::message::MIN_STALL_COUNT;
@@ -16,6 +17,9 @@ const MIN_STALL: Duration = Duration::from_millis(30);
 const DECAY_TIME: Duration = Duration::from_secs(5);
 /// From this count, over two stalls a second, the hub calls itself stalling until the count is 0.
 const STALLING_COUNT: u8 = 12;
+/// After a pause, the hub relays no video, bulk or real-time packet that has waited longer than this.
+/// Its shop has probably moved, and the unpaced burst would delay the calls on the same uplink.
+const MAX_PAUSED_WAIT: Duration = Duration::from_millis(400);
 
 impl Hub {
     /// Tells the shops when this hub begins or ceases to stall. Call it in every turn.
@@ -47,6 +51,8 @@ pub(super) struct StallDetector {
     count: f32,
     decayed_at: Timestamp,
     level: StallLevel,
+    /// The end of the latest long pause, less `MAX_PAUSED_WAIT`.
+    stale_before: Timestamp,
 }
 
 impl StallDetector {
@@ -65,6 +71,15 @@ impl StallDetector {
     pub(super) fn record_pause(&mut self, now: Timestamp, duration: Duration) {
         self.decay_count(now);
         self.count += f32::from(duration >= MIN_STALL);
+        if duration > MAX_PAUSED_WAIT {
+            self.stale_before = now - MAX_PAUSED_WAIT;
+        }
+    }
+
+    /// Whether a pause has made the relayed packet that arrived at `arrived_at` too old.
+    pub(super) fn is_stale(&self, arrived_at: Timestamp, relay: RelayHeader) -> bool {
+        arrived_at < self.stale_before
+            && (relay.realtime || matches!(relay.class, Class::Video | Class::Bulk))
     }
 
     fn decay_count(&mut self, now: Timestamp) {
@@ -105,6 +120,23 @@ mod tests {
             (detector.update_level(now) != previous).then_some((millis / 1000, detector.level))
         };
         (0..60_000).step_by(10).filter_map(find_change).collect()
+    }
+
+    #[test]
+    fn long_pause_makes_old_packets_stale_except_for_payments() {
+        let make_time = |millis| Timestamp::ZERO + Duration::from_millis(millis);
+        for (pause_millis, arrival_millis, class, expected) in [
+            (1000, 9500, Class::Bulk, true),
+            (1000, 9500, Class::Payment, false),
+            (1000, 9700, Class::Bulk, false),
+            (100, 9500, Class::Bulk, false),
+        ] {
+            let mut detector = StallDetector::default();
+            detector.record_pause(make_time(10_000), Duration::from_millis(pause_millis));
+            let peer = nestgate_wire::GatewayId(1);
+            let relay = RelayHeader { peer, path: 0, class, realtime: false, deferrable: false };
+            assert_eq!(detector.is_stale(make_time(arrival_millis), relay), expected);
+        }
     }
 
     #[test]
