@@ -12,13 +12,8 @@ use crate::workload::get_data_direction;
 
 pub(super) fn measure_payment_delay(selection: &Selection<'_>) -> Option<Measurement> {
     list_payments(selection).next()?;
-    let interval_end = selection.shop.run.get_interval(selection.check).end;
     let delays = list_payments(selection).filter_map(|payment| {
-        let (start, end) = (payment.arrival.as_secs_f64(), payment.completion?.as_secs_f64());
-        // A fault also delays a payment that began before it, so the time that `settled` omits is
-        // not counted.
-        let overlaps = selection.window.list_overlaps(start..end).map(|it| it.end - it.start);
-        let response_time = overlaps.sum::<f64>() + (end - interval_end).max(0.0);
+        let response_time = (payment.completion? - payment.arrival).as_secs_f64();
         let base_rtt = selection.shop.get_best_rtt(Class::Payment, payment.arrival.as_secs_f64());
         let unavoidable =
             f64::from(payment.server_micros) / 1e6 + f64::from(payment.round_trip_count) * base_rtt;

@@ -173,18 +173,6 @@ fn payment_metrics() {
 }
 
 #[test]
-fn settled_omits_the_wait_of_an_earlier_payment_during_a_fault() {
-    let mut history = History::new();
-    history.add_fault("at_s = 2; kind = 'shop_pause'; for_s = 1", &[]);
-    // The time from 2 to 5 s is omitted, and 100 + 200 ms remain.
-    history.add_payment(TILL, 1.9, Some(3300.0), 1);
-    for (filter, response_ms) in [("settled = true", 300.0), ("window_s = [0, 2]", 3300.0)] {
-        let filters = format!("groups = ['first']; {filter}");
-        history.assert_metric("payment_added_p99_ms", &filters, response_ms - 3.0 - 20.0);
-    }
-}
-
-#[test]
 fn stream_stall_backlog_and_resets() {
     let mut history = History::new();
     history.open_connection(UPLOAD, 1.0);
