@@ -70,6 +70,9 @@ impl EtcdMember {
         let version =
             self.check_installation().context("the member cannot start; its data is unchanged")?;
         let is_first_start = !self.has_data()? && options.is_new_cluster;
+        if is_first_start {
+            self.delete_salvaged_state()?;
+        }
         let joined_cluster =
             if is_first_start { None } else { self.wait_for_cluster(version, options, &lock)? };
         self.record_identity()?;
@@ -100,6 +103,8 @@ impl EtcdMember {
         let result = self.connect_to_member(self.addresses[self.index])?.commit_barrier();
         let has_diverged = self.restore_salvaged_state()?;
         if result.is_err() {
+            // The stall counts only while the other members can write.
+            peers.commit_barrier()?;
             let since = stalled_since.insert(previous_stall.unwrap_or_else(Instant::now));
             if has_diverged || since.elapsed() >= CATCH_UP_TIMEOUT {
                 warn!("leaving the cluster, as this member cannot catch up; start it again");

@@ -53,8 +53,15 @@ impl EtcdMember {
         };
         let state: SalvagedState = decode_record(&bytes).unwrap_or_default();
         let has_diverged = state.restore(self.connect_to_peers()?)?;
-        fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
-        Ok(has_diverged)
+        self.delete_salvaged_state().map(|()| has_diverged)
+    }
+
+    pub(super) fn delete_salvaged_state(&self) -> anyhow::Result<()> {
+        let path = self.get_salvage_path();
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.with_context(|| format!("cannot delete {}", path.display())),
+        }
     }
 
     fn read_copy(&self, directory: &Path) -> anyhow::Result<SalvagedState> {
