@@ -17,6 +17,15 @@ flow did not keep the group either.
 An opening with a group comes from a shop, so that reading goes first. The tracked flow keeps the group for replies, for
 new policies and across a handover.
 
+A routed flow has no opening, and had the same fault. If the called shop could give it another class, the connector now
+sends the group in a `RoutedOpening` message.
+
+## Cost
+
+A session sends at most 100 such messages a second, after a burst of 64. A reply that leaves before its flow's message
+has arrived still has the called shop's own class, as does every routed reply of a shop of an earlier release.
+
 ## Tests
 
-`console-16`, and the unit test in `node/src/authorization.rs`.
+`console-16`, `called_shop_gives_a_call_the_class_of_the_calling_shop` and
+`routed_reply_to_another_shop_has_the_class_of_its_flow`.

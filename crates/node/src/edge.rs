@@ -16,6 +16,7 @@ mod queued_packets;
 mod refusal_log;
 mod reopening;
 mod routed;
+mod routed_openings;
 mod tracker;
 
 use std::collections::VecDeque;
@@ -187,6 +188,7 @@ impl<State> SessionTable<State> {
             rules: Default::default(),
             needs_routes: true,
             held_packets: Default::default(),
+            openings_limited_until: Timestamp::ZERO,
             handles: FxHashMap::default(),
         });
         self.peers[index].session.flows.set_budget(self.budget.clone());

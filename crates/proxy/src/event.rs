@@ -4,7 +4,7 @@ use bytes::Bytes;
 use nestgate_wire::{Attachment, FlowEnd, ResetReason};
 
 use crate::datagram::{ReceivedDatagram, UndeliveredDatagram};
-use crate::flow_descriptor::{FlowId, FlowOpening, FlowSummary};
+use crate::flow_descriptor::{FlowId, FlowOpening, FlowSummary, RoutedOpening};
 
 /// What a session tells its owner.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +43,8 @@ pub enum SessionEvent {
     Undelivered(UndeliveredDatagram),
     /// A routed IP packet has arrived. Its contents are not checked.
     Routed(Bytes),
+    /// The peer says who has opened a routed flow.
+    RoutedOpened(RoutedOpening),
     /// A routed IP packet of this end was dropped from its queue, or has no receipt.
     RoutedExpired(Vec<u8>),
     /// At the connector: the shop has chosen a hub.

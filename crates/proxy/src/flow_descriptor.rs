@@ -76,6 +76,19 @@ impl FlowOpening {
     }
 }
 
+/// A routed flow that another shop has opened toward the session's shop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoutedOpening {
+    /// Its IP protocol number.
+    pub protocol: u8,
+    /// The addresses of the opener's packets.
+    pub tuple: FlowTuple,
+    /// The DSCP that gave it its class.
+    pub dscp: u8,
+    /// See [`FlowOpening::opener_group`].
+    pub opener_group: u64,
+}
+
 /// The flows of one class that one host has opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Owner {

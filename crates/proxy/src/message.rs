@@ -4,7 +4,7 @@
 use nestgate_wire::{Attachment, GatewayId, ResetReason};
 use serde::{Deserialize, Serialize};
 
-use crate::flow_descriptor::{FlowId, FlowOpening, Owner};
+use crate::flow_descriptor::{FlowId, FlowOpening, Owner, RoutedOpening};
 
 /// A reliable message. These form the bytes of flow 0, so they arrive once and in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +48,7 @@ pub(crate) enum ControlMessage {
     UrgentReceived(FlowId),
     /// A routed ICMP error for a datagram whose receipt has already called it delivered.
     DatagramError(Vec<u8>),
+    RoutedOpening(RoutedOpening),
 }
 
 /// The start of a QUIC DATAGRAM frame.

@@ -287,6 +287,10 @@ impl<State> SessionTable<State> {
                 is_reply: self.accept_ip_packet(index, &packet)?.is_reply,
                 packet,
             },
+            SessionEvent::RoutedOpened(opening) => {
+                self.handle_routed_opening(index, opening);
+                return None;
+            }
             SessionEvent::RoutedExpired(quote) => Event::PacketUndelivered { quote },
             SessionEvent::Attached(attachment) => {
                 peer.new_attachment = Some(attachment);

@@ -30,6 +30,8 @@ pub(crate) struct Peer<State> {
     pub(super) needs_routes: bool,
     /// Indexed by `Class as usize`.
     pub(super) held_packets: [HeldPackets; 4],
+    /// When the rate limit of the `RoutedOpening` messages permits a full burst again.
+    pub(super) openings_limited_until: Timestamp,
     pub(super) handles: FxHashMap<FlowId, FlowHandle>,
 }
 

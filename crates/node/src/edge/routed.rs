@@ -170,8 +170,11 @@ impl<State> SessionTable<State> {
         let policy = self.select_policy(shop)?;
         let decide =
             |key: FlowKey| key.decide(policy, profile, self.roster.as_deref(), is_from_shop);
-        let (sender_key, kind) = (FlowKey::from_packet(headers), headers.kind);
         let flow = self.find_tracked_flow(now, shop, headers, is_from_shop);
+        // A `RoutedOpening` can arrive before the SYN.
+        let opener_group = flow.and_then(|flow| flow.opener_group);
+        let (sender_key, kind) =
+            (FlowKey { opener_group, ..FlowKey::from_packet(headers) }, headers.kind);
         let flow = flow.filter(|_| kind != PacketKind::Opening);
         let mut key = flow.map_or(sender_key, |flow| flow.build_key(sender_key, is_from_shop));
         let mut decision = decide(key)?;
@@ -356,6 +359,9 @@ impl<State> SessionTable<State> {
                 TrackedFlow::new(now, self.peers[index].id, &key, self.is_from_shop(is_local));
             flow.is_proxied =
                 previous.is_some_and(|it| it.is_proxied) && self.routed.has_open_flow(key.tuple);
+            if is_local && flow.opener_group.is_none() {
+                flow.opener_group = self.send_routed_opening(now, index, &key);
+            }
             self.record_flow(index, &key, is_local, flow);
         }
         Some(profile)

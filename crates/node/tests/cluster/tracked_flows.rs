@@ -227,3 +227,33 @@ fn icmp_error_cannot_have_the_source_address_of_another_shop() {
         assert_eq!(route_packet(&mut network, SHOP, &error), Ok(is_delivered), "{router:?}");
     }
 }
+
+/// The service covers the shops, and only a flow that a shop has opened matches the rules.
+const COVERING_SERVICE: &str = "[[service]]\nname = 'all'\nconnectors = ['gateway-1']\n\
+    prefixes = ['10.0.0.0/8']\n[[segment]]\nname = 'lan'\n\
+    [[access]]\naction = 'allow'\nfrom = ['lan']\nto = ['lan']\n\
+    [[rule]]\nports = [7000]\nopened_by = 'shop'\nclass = 'voice'\n\
+    [[rule]]\nports = [7001]\nopened_by = 'shop'\nclass = 'payment'\n\
+    [[link_rule]]\nclasses = ['bulk']\ndeny = ['fiber']\n";
+
+#[test]
+fn called_shop_gives_a_call_the_class_of_the_calling_shop() {
+    let mut network = Network::new();
+    push_policy(&mut network, 2, COVERING_SERVICE);
+    open_flow(&mut network, CONNECTORS[0], ["10.0.4.9:4000", "10.0.3.9:7000"], 0).unwrap();
+    network.run_for(1.0);
+    assert_eq!(list_classes(&mut network, SHOP), [Class::Voice]);
+    let reply = build_datagram("10.0.3.9:7000", "10.0.4.9:4000");
+    assert_eq!(route_packet(&mut network, SHOP, &reply), Err(Refusal::NeedsFlow));
+}
+
+#[test]
+fn routed_reply_to_another_shop_has_the_class_of_its_flow() {
+    let mut network = Network::new();
+    push_policy(&mut network, 2, COVERING_SERVICE);
+    let (opener, destination) = ("10.0.4.9:4000", "10.0.3.9:7001");
+    route_packet(&mut network, CONNECTORS[0], &build_datagram(opener, destination)).unwrap();
+    network.run_for(1.0);
+    // Bulk has no uplink, so only a payment arrives.
+    assert_eq!(route_packet(&mut network, SHOP, &build_datagram(destination, opener)), Ok(true));
+}

@@ -4,6 +4,7 @@ use nestgate_wire::{Class, Timestamp};
 
 use super::Session;
 use crate::event::SessionEvent;
+use crate::flow_descriptor::RoutedOpening;
 use crate::message::ControlMessage;
 use crate::routed::RoutedQueue;
 
@@ -26,6 +27,15 @@ impl Session {
         if is_accepted {
             self.peer.error_credit -= 1;
             self.flows.send_control(ControlMessage::DatagramError(packet.to_vec()));
+        }
+        is_accepted
+    }
+
+    /// Sends `opening` reliably, unless the control flow has a backlog. Returns whether it did.
+    pub fn send_routed_opening(&mut self, opening: RoutedOpening) -> bool {
+        let is_accepted = self.flows.control.send.get_unsent_length() < MAX_ERROR_BACKLOG;
+        if is_accepted {
+            self.flows.send_control(ControlMessage::RoutedOpening(opening));
         }
         is_accepted
     }

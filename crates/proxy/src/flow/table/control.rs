@@ -107,6 +107,9 @@ impl FlowTable {
                 }
             }
             ControlMessage::Abort { flow, length } => self.handle_abort(now, flow, length),
+            ControlMessage::RoutedOpening(opening) => {
+                self.events.push_back(SessionEvent::RoutedOpened(opening))
+            }
             ControlMessage::DatagramError(packet) => {
                 self.events.push_back(SessionEvent::Routed(packet.into()))
             }
