@@ -12,7 +12,7 @@ use std::time::Duration;
 use nestgate_wire::{FlowEnd, FlowTuple, ResetReason, SpareCapacity, Timestamp, Transport};
 use serde::{Deserialize, Serialize};
 
-use crate::{OpenRetry, TrafficReport};
+use crate::{FlowHandle, OpenRetry, TrafficReport};
 
 /// An opening or a request with no answer for this long has failed. An authorization takes 1 to 3 s.
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -86,6 +86,8 @@ struct Failures {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Connection {
     used_at: Timestamp,
+    /// The latest flow with these addresses, if the connection is proxied.
+    flow: Option<FlowHandle>,
     /// The time of the first SYN, until the server accepts.
     connecting_since: Option<Timestamp>,
     retry: OpenRetry,
@@ -126,6 +128,9 @@ impl PaymentMonitor {
             self.connections.get_mut(&key).unwrap_or(&mut unknown)
         };
         if connection.is_replaced_by(now, key.0, event) {
+            if !connection.is_closed && connection.connecting_since.is_none() {
+                connection.handle_end(now, FlowEnd::Finished, &mut self.failures);
+            }
             *connection = Connection::default();
         }
         if !connection.is_closed {
@@ -133,6 +138,22 @@ impl PaymentMonitor {
             connection.used_at = now;
         } else if let PaymentEvent::Refused = event {
             connection.used_at = now;
+        }
+    }
+
+    /// Like [`record_event`](Self::record_event), for a proxied `flow`. A till with a fixed port can
+    /// open its next connection before the last events of the previous one, which are ignored.
+    pub(crate) fn record_flow_event(
+        &mut self,
+        now: Timestamp,
+        key: PaymentKey,
+        flow: FlowHandle,
+        event: PaymentEvent,
+    ) {
+        let latest = self.connections.get(&key).and_then(|connection| connection.flow);
+        if latest.is_none_or(|latest| latest.0 <= flow.0) {
+            self.record_event(now, key, event);
+            self.connections.entry(key).and_modify(|connection| connection.flow = Some(flow));
         }
     }
 

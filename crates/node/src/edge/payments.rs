@@ -40,7 +40,7 @@ impl<State> SessionTable<State> {
             return;
         }
         if opened_locally {
-            self.payments.record_event(now.max(session.get_receive_time()), key, event);
+            self.payments.record_flow_event(now.max(session.get_receive_time()), key, flow, event);
         } else if let PaymentEvent::Sent(_) = event {
             self.payments.record_success();
         }
@@ -57,7 +57,7 @@ impl<State> SessionTable<State> {
         if is_known || (is_payment && !is_normal) {
             let is_aborted = record.is_request_aborted;
             let event = if is_aborted { PaymentEvent::Aborted } else { PaymentEvent::Closed(end) };
-            self.payments.record_event(Timestamp::ZERO, key, event);
+            self.payments.record_flow_event(Timestamp::ZERO, key, record.flow, event);
         }
     }
 

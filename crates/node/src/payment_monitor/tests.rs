@@ -107,6 +107,21 @@ fn datagram_fails_by_timeout_or_error() {
 }
 
 #[test]
+fn connections_from_one_port_are_judged_separately() {
+    for (second_event, expected_count) in [(ANSWER, 0), (Finished, 1)] {
+        let (mut monitor, mut report) = (PaymentMonitor::default(), TrafficReport::default());
+        let first = [Opened, Connected, REQUEST, second_event].map(|event| (1, event));
+        let rest = [(2, Opened), (2, Connected), (2, REQUEST), (1, NORMAL_END), (2, ANSWER)];
+        for (flow, event) in first.into_iter().chain(rest) {
+            let key = build_key(Transport::Tcp, 1);
+            monitor.record_flow_event(Timestamp::ZERO, key, FlowHandle(flow), event);
+        }
+        monitor.update_report(Timestamp::ZERO + PAYMENT_TIMEOUT, &mut report);
+        assert_eq!(report.failed_payment_count, expected_count);
+    }
+}
+
+#[test]
 fn table_is_limited_and_a_full_one_is_emptied() {
     let mut monitor = PaymentMonitor::default();
     for port in 0..5000 {
