@@ -318,6 +318,18 @@ impl Message {
         decode_record_body(bytes).filter(is_valid).ok_or(DropCause::Malformed)
     }
 
+    /// Adds `wait`, the time in the receiver's socket, to the ages of the events that it reports.
+    pub(crate) fn add_age(self, wait: Duration) -> Self {
+        match self {
+            Self::Events(batch) => Self::Events(batch.add_age(wait)),
+            Self::Call(call) => Self::Call(call.add_age(wait)),
+            Self::DownstreamCall { shop, call } => {
+                Self::DownstreamCall { shop, call: call.add_age(wait) }
+            }
+            message => message,
+        }
+    }
+
     /// Queues the message on `path`. Like any loss, a full queue is repaired by repetition.
     pub(crate) fn send_on(&self, path: &mut Path) {
         let mut bytes = Vec::with_capacity(96);

@@ -151,6 +151,13 @@ pub(crate) struct EventBatch {
 }
 
 impl EventBatch {
+    pub(crate) fn add_age(mut self, age: Duration) -> Self {
+        for (age_ms, _) in &mut self.events {
+            *age_ms = age_ms.saturating_add(age.as_millis() as u64);
+        }
+        self
+    }
+
     /// Logs at most `max_count` events from `next_number`, which it advances. Returns their count.
     pub(crate) fn log_events(&self, shop: &str, next_number: &mut u64, max_count: usize) -> usize {
         *next_number = self.first_number.max(*next_number);
@@ -268,4 +275,13 @@ fn each_event_is_logged_once_despite_repeats_limits_and_overflow() {
         queue.handle_receipt(now, next_number);
     }
     assert_eq!(logged_count, MAX_PENDING_EVENTS);
+}
+
+#[test]
+fn wait_in_the_socket_adds_to_the_age_of_events() {
+    let build_message = |age_ms| {
+        let events = vec![(age_ms, Vec::new())];
+        crate::message::Message::Events(EventBatch { first_number: 0, events })
+    };
+    assert_eq!(build_message(500).add_age(Duration::from_secs(4)), build_message(4500));
 }

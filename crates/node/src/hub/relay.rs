@@ -46,9 +46,8 @@ impl Hub {
                         leg.send_relay(now, RelayHeader { peer: shop_id, ..relay }, payload)
                     })
                 }
-                Received::Message(bytes) => {
-                    Message::parse(bytes).map(|message| messages.push(message))
-                }
+                Received::Message(bytes) => Message::parse(bytes)
+                    .map(|it| messages.push(it.add_age(now - packet.arrival.time))),
                 Received::Signal(signal) => {
                     send_signal(now, shop_id, state, header.path, signal, &mut self.connectors);
                     Ok(())
@@ -109,9 +108,8 @@ impl Hub {
                         path.send_relay(now, RelayHeader { peer: connector, ..relay }, payload)
                     })
                 }
-                Received::Message(bytes) => {
-                    Message::parse(bytes).map(|message| messages.push(message))
-                }
+                Received::Message(bytes) => Message::parse(bytes)
+                    .map(|it| messages.push(it.add_age(now - packet.arrival.time))),
                 Received::Signal(signal) => {
                     leg.state.limiter.record_signal(&signal);
                     Ok(())
