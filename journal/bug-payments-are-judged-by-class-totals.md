@@ -23,6 +23,9 @@ many flows or SYNs it takes. A success ends only the failures before its answer.
 handshake, an answer is a success only when its connection ends normally, stays idle for 10 s, or has four answers.
 The handover has the monitor, the recent loss and `denying_version`.
 
+The first version ignored a server that sends first, so such connections ended no series. The gateway test of staged
+pushes showed that.
+
 ## Limits
 
 The messages are opaque. Up to 80 bytes within 250 ms of the server's can be an acknowledgement or a TLS `Finished`, so

@@ -263,10 +263,12 @@ impl Connection {
         request.is_trailer &= follows_answer && request.length <= MAX_TRAILER_LENGTH;
     }
 
-    /// Bytes that arrive after a request's timeout do not make it a success.
+    /// A server that sends first answers the opening. Bytes after a timeout make no success.
     fn record_answer(&mut self, now: Timestamp, failures: &mut Failures) {
+        let is_greeting =
+            self.answer_count == 0 && !self.has_failed && self.received_at == Timestamp::ZERO;
         (self.received_at, self.connecting_since, self.has_failed) = (now, None, false);
-        if self.request.take().is_none() {
+        if self.request.take().is_none() && !is_greeting {
             return;
         }
         self.answer_count = self.answer_count.saturating_add(1);

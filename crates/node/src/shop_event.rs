@@ -279,9 +279,6 @@ fn each_event_is_logged_once_despite_repeats_limits_and_overflow() {
 
 #[test]
 fn wait_in_the_socket_adds_to_the_age_of_events() {
-    let build_message = |age_ms| {
-        let events = vec![(age_ms, Vec::new())];
-        crate::message::Message::Events(EventBatch { first_number: 0, events })
-    };
-    assert_eq!(build_message(500).add_age(Duration::from_secs(4)), build_message(4500));
+    let build_batch = |age_ms| EventBatch { first_number: 0, events: vec![(age_ms, Vec::new())] };
+    assert_eq!(build_batch(500).add_age(Duration::from_secs(4)), build_batch(4500));
 }

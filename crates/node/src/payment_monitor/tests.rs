@@ -93,6 +93,12 @@ fn successful_payment_ends_only_an_earlier_series() {
 }
 
 #[test]
+fn server_that_sends_first_ends_a_series() {
+    let success = prepend_opening(&[(50, ANSWER), (100, NORMAL_END)]);
+    assert_eq!(count_failures(Transport::Tcp, &[(0, &[(0, Refused)]), (1000, &success)]), (1, 0));
+}
+
+#[test]
 fn opening_that_succeeds_on_another_connector_has_not_failed() {
     let reset = Closed(FlowEnd::Reset(ResetReason::PeerLost));
     let script = [(0, Opened), (500, reset), (500, Opened), (600, Connected)];
