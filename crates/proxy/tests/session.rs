@@ -749,7 +749,7 @@ fn small_transfer_avoids_a_faster_path_that_is_less_preferred() {
     for is_less_preferred in [false, true] {
         let mut pair = Pair::new();
         let mut routes = Routes { pinned: [Some(1); 4], ..*pair.sessions[SHOP].get_routes() };
-        routes.less_preferred[Class::Bulk as usize][0] = is_less_preferred;
+        routes.preference_ranks[Class::Bulk as usize][0] = is_less_preferred.into();
         pair.sessions[SHOP].set_routes(routes);
         pair.start_transfer(SHOP, Class::Bulk, 1000);
         let uses_faster_path = Cell::new(false);

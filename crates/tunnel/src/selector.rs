@@ -292,8 +292,10 @@ impl PathSelector {
             let avoids_metered_streams =
                 slot == Class::Video as usize && unmetered.clone().next().is_some();
             let has_unmetered = unmetered.any(|path| !is_too_slow(path));
-            let delays_streams =
-                self.qualities.each_ref().map(|quality| quality.delays_streams(now));
+            let delays_streams: [bool; MAX_PATHS] = std::array::from_fn(|path| {
+                self.qualities[path].delays_streams(now)
+                    || passes_only_small_packets(&signals[path])
+            });
             let avoids_heavy_loss = (slot == Class::Video as usize || slot == Class::Bulk as usize)
                 && (0..MAX_PATHS)
                     .any(|path| is_unmetered(&path) && !delays_streams[path] && !is_too_slow(path));
@@ -333,7 +335,9 @@ impl PathSelector {
                     costs[path].is_some() && !(avoids_metered_streams && rules[path].metered)
                 });
                 let pinned_preference = path.and_then(|path| preferences[path]);
-                routes.less_preferred[slot] = preferences.map(|it| it > pinned_preference);
+                routes.preference_ranks[slot] = preferences.map(|it| {
+                    it.zip(pinned_preference).map_or(0, |(it, pinned)| it.saturating_sub(pinned))
+                });
                 routes.denied[slot] = preferences.map(|preference| preference.is_none());
             } else {
                 routes.control = path;
@@ -503,10 +507,21 @@ fn compute_load_cost(signal: &PathSignal) -> f32 {
 /// The probability that a message loses one of the packets into which a small MTU cuts it. A path that
 /// begins to pass only small packets shows little loss at first, since most of its packets are small.
 fn compute_message_loss(signal: &PathSignal) -> f32 {
-    match MESSAGE_BYTES.div_ceil(usize::from(signal.max_inner_packet).max(MIN_INNER_PACKET)) {
-        packet_count @ 2.. if signal.max_inner_packet > 0 => {
-            1.0 - (1.0 - signal.loss).powi(packet_count as i32)
-        }
-        _ => signal.loss,
+    match count_message_packets(signal) {
+        1 => signal.loss,
+        packet_count => 1.0 - (1.0 - signal.loss).powi(packet_count as i32),
+    }
+}
+
+/// Whether the path loses most messages although its MTU has fallen. Its average loss shows that
+/// only a second later.
+fn passes_only_small_packets(signal: &PathSignal) -> bool {
+    count_message_packets(signal) > 1 && compute_message_loss(signal) > 0.5
+}
+
+fn count_message_packets(signal: &PathSignal) -> usize {
+    match usize::from(signal.max_inner_packet) {
+        0 => 1,
+        packet_size => MESSAGE_BYTES.div_ceil(packet_size.max(MIN_INNER_PACKET)),
     }
 }

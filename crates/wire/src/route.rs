@@ -29,8 +29,9 @@ pub struct Routes {
     /// The working paths that the streams of each class may use now. Real-time video can be pinned
     /// to a metered path that is not among them.
     pub usable: [[bool; MAX_PATHS]; 4],
-    /// The paths that the policy ranks after the pinned one. They take only a class's backlog.
-    pub less_preferred: [[bool; MAX_PATHS]; 4],
+    /// By how many levels the policy ranks each path after the pinned one. A path takes only the
+    /// backlog of a class that those with a lower rank leave.
+    pub preference_ranks: [[u8; MAX_PATHS]; 4],
     /// The paths that the policy forbids to each class.
     pub denied: [[bool; MAX_PATHS]; 4],
     /// The paths that can deliver a real-time datagram within its age limit.
@@ -44,7 +45,8 @@ impl Routes {
         Some(if usable[pinned] {
             pinned
         } else {
-            usable.iter().position(|it| *it).unwrap_or(pinned)
+            let ranks = self.preference_ranks[class as usize];
+            (0..MAX_PATHS).filter(|&it| usable[it]).min_by_key(|&it| ranks[it]).unwrap_or(pinned)
         })
     }
 }

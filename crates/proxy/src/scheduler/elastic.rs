@@ -400,18 +400,24 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
     fn measure_faster_paths(&self, path: usize, class: Class) -> FasterPaths {
         let delay = self.paths[path].controller.get_forward_delay();
+        let ranks = self.routes.preference_ranks[class as usize];
         let mut faster = FasterPaths { rate: 0.0, lead_bytes: 0.0 };
+        let mut min_lead_bytes: f64 = 0.0;
         for other in (0..MAX_PATHS).filter(|&other| other != path && self.can_use(other, class)) {
             let sender = &self.paths[other];
             let lead_time = delay - sender.controller.get_forward_delay();
-            let less_preferred = self.routes.less_preferred[class as usize];
-            if (less_preferred[other], 0.0) < (less_preferred[path], lead_time) {
+            if (1..ranks[path]).contains(&ranks[other]) {
+                // That path takes only a backlog too, and must have its turn before this one.
+                let lead_bytes = self.measure_faster_paths(other, class).lead_bytes;
+                min_lead_bytes = min_lead_bytes.max(lead_bytes + 2.0 * SPILL_BYTES);
+            }
+            if (ranks[other], 0.0) < (ranks[path], lead_time) {
                 let rate = sender.shares.get_class_rate(class, sender.controller.get_estimate());
                 faster.rate += rate;
                 faster.lead_bytes += rate * lead_time.max(0.0);
             }
         }
-        faster
+        FasterPaths { lead_bytes: faster.lead_bytes.max(min_lead_bytes), ..faster }
     }
 }
 

@@ -256,6 +256,6 @@ fn preferred_path_is_chosen_at_any_rtt_until_it_has_a_long_queue() {
         });
         let paths = [PAYMENT, VOICE].map(|class| routes.pinned[class].unwrap());
         assert_eq!(paths, expected_paths, "base_rtt {base_rtt}, queue_delay {queue_delay}");
-        assert_eq!(routes.less_preferred[PAYMENT][..2], [paths[0] == 1, false]);
+        assert_eq!(routes.preference_ranks[PAYMENT][..2], [u8::from(paths[0] == 1), 0]);
     }
 }
