@@ -40,7 +40,8 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A NAT can have dropped a connection that has been idle for this long. Only the shop can find out
 /// and dial again, so a hub then sends one packet of video or bulk on the urgent connection. While
-/// it has no connection for those, it does so at the interval.
+/// it has no connection for those, it does so at the interval. A shop prevents most such drops: with its
+/// first packet after this time, it also writes on the idle connection.
 const MIN_NAT_TIMEOUT: Duration = Duration::from_secs(10);
 const DIVERSION_INTERVAL: Duration = Duration::from_millis(250);
 /// A packet can arrive this long after a later one on the other connection, and not count as lost.
@@ -77,8 +78,9 @@ struct Channel {
     used_at: Timestamp,
     /// At a shop: that of the next connection.
     segment_size: SegmentSize,
-    /// At a hub: when it last had video or bulk to send, and last diverted such a packet.
+    /// When this end last had video or bulk to send, or a shop a probe in their place.
     elastic_sent_at: Timestamp,
+    /// At a hub: when it last diverted such a packet.
     diverted_at: Timestamp,
 }
 
@@ -92,6 +94,16 @@ struct Slot {
 }
 
 impl Channel {
+    /// At a shop that sends a packet of `priority`: whether the elastic connection needs a keepalive.
+    fn poll_keepalive(&mut self, priority: Priority) -> bool {
+        let is_due =
+            priority == Priority::Urgent && self.used_at - self.elastic_sent_at >= MIN_NAT_TIMEOUT;
+        if is_due || priority == Priority::Elastic {
+            self.elastic_sent_at = self.used_at;
+        }
+        is_due
+    }
+
     /// At a hub that is about to send video or bulk: whether to divert one packet.
     fn poll_diversion(&mut self, now: Timestamp) -> bool {
         let is_due = now - std::mem::replace(&mut self.elastic_sent_at, now) >= MIN_NAT_TIMEOUT
@@ -191,6 +203,9 @@ impl TlsChannels {
         if let Some(binding) = binding {
             self.channels[index].used_at = get_time();
             required.iter().for_each(|&it| self.open_connection(registry, binding, index, it));
+            if self.channels[index].poll_keepalive(priority) {
+                self.probe_elastic_connection(index);
+            }
         } else if priority == Priority::Elastic && self.channels[index].poll_diversion(get_time()) {
             self.queue_packets(index, Priority::Urgent, packets.by_ref().take(1));
         }
