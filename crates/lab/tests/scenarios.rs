@@ -104,6 +104,15 @@ fn seeds_with_an_earlier_stall_pass() {
     }
 }
 
+/// A file of `journal/bug-*.md` names each of these seeds.
+#[test]
+fn scenarios_pass_on_the_seeds_of_earlier_failures() {
+    let seeds = [("firewalls", 9103), ("lossy-hub-and-cut-standby", 9138)];
+    run_plans(seeds.into_iter().map(|(name, seed)| {
+        create_plan(Scenario { seed, ..Scenario::load(&find_scenario_file(name)).unwrap() })
+    }));
+}
+
 /// `nestgate lab fuzz --seed N --count 1` reduces a seed that fails here.
 fn run_fuzzer(family: Family, seeds: std::ops::Range<u64>) {
     let directory = tempfile::tempdir().unwrap();
@@ -123,14 +132,19 @@ fn run_fuzzer(family: Family, seeds: std::ops::Range<u64>) {
 }
 
 fn run_scenarios(directory_name: &str) {
-    let options =
-        SimOptions { store: StoreModel::Etcd, ..SimOptions::new(Stack::find("coupled").unwrap()) };
     let plans = list_entries(&Path::new(ROOT_DIRECTORY).join(directory_name))
         .filter(|path| path.is_file())
         .map(|path| Scenario::load(&path).unwrap())
         .filter(|scenario| SKIPPED.iter().all(|(name, _)| *name != scenario.name))
-        .map(|scenario| Arc::new(create_plan(scenario)));
-    let simulate = |plan| evaluate_simulation(plan, &options, None, None, &|_| ()).unwrap();
+        .map(create_plan);
+    run_plans(plans);
+}
+
+fn run_plans(plans: impl Iterator<Item = Plan>) {
+    let options =
+        SimOptions { store: StoreModel::Etcd, ..SimOptions::new(Stack::find("coupled").unwrap()) };
+    let simulate =
+        |plan| evaluate_simulation(Arc::new(plan), &options, None, None, &|_| ()).unwrap();
     let (passed, failed): (Vec<_>, Vec<_>) = std::thread::scope(|scope| {
         let threads: Vec<_> = plans.map(|plan| scope.spawn(|| simulate(plan))).collect();
         let reports = threads.into_iter().map(|thread| thread.join().unwrap());

@@ -6,11 +6,12 @@
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use nestgate_proxy::LONG_RTT;
 use nestgate_tunnel::{Path, Tunnel};
-use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
+use nestgate_wire::{Class, GatewayId, MAX_PATHS, MAX_REALTIME_DELAY, Timestamp};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -31,7 +32,7 @@ const LIVE_HUB_MARGIN: Duration = Duration::from_millis(750);
 /// this probability. It sends that hub a ping in about each `PING_INTERVAL`, after `EARLY_PING_COUNT`
 /// that have made the path suspect or follow at once.
 const MAX_CHANCE_OF_SILENCE: f64 = 1e-6;
-const PING_INTERVAL: Duration = Duration::from_millis(25);
+const PING_INTERVAL: Duration = Duration::from_millis(35);
 const EARLY_PING_COUNT: f64 = 5.0;
 /// An uplink is equivalent to another if its base RTT is within this.
 const RTT_TOLERANCE: Duration = Duration::from_millis(10);
@@ -213,7 +214,10 @@ impl Failover {
             .any(|path| active_dialer.get_path(path).and_then(Path::get_progress_time).is_some());
         let started_at = if has_answered || rtt < LONG_RTT { now } else { now - rtt };
         let has_no_gain: Vec<_> = (links.iter())
-            .filter(|link| self.has_better_substitute(&links[active], (link, uplink), connectors))
+            .filter(|link| {
+                self.has_better_substitute(&links[active], (link, uplink), connectors)
+                    || self.is_worse_trade(link, &links[active])
+            })
             .map(|link| link.dialer.hub)
             .collect();
         let comparison = self.uplinks[uplink]
@@ -249,7 +253,14 @@ impl Failover {
             !links[active].is_path_up(uplink) && now >= comparison.started_at + min_duration;
         match comparison.advance(now, rtt, best.and_then(|best| get_answer_time(&links[best]))) {
             Step::Switch if has_failed => return best.map(|best| links[best].dialer.hub),
-            Step::Probe => send_probes(links, active, uplink),
+            Step::Probe => {
+                // A metered path that keeps the shop on its hub may have failed unnoticed.
+                let started_at = Some(comparison.started_at);
+                let has_rejected_hub = links.iter().any(|link| {
+                    has_no_gain.contains(&link.dialer.hub) && get_answer_time(link) > started_at
+                });
+                send_probes(links, active, uplink, has_rejected_hub && !is_alive)
+            }
             Step::Switch | Step::Wait => {}
         }
         None
@@ -263,6 +274,32 @@ impl Failover {
             .map(|(link, uplink)| link.dialer.get_path(uplink).is_some_and(|it| it.is_metered));
         needed.iter().zip(permitted).all(|(needed, it)| it || !needed)
             && (was_metered || !is_metered)
+    }
+
+    /// Whether `link` lacks an uplink of `active`, and its own are no better in total. Each uplink's
+    /// comparison would otherwise prefer the other hub.
+    fn is_worse_trade(&self, link: &HubLink, active: &HubLink) -> bool {
+        active.has_uplink_missing_at(link) && self.rank_uplinks(link) <= self.rank_uplinks(active)
+    }
+
+    /// Orders hubs by their working paths, best last: by the classes that those carry, payments first,
+    /// then by the classes without a charge, and then by the least RTT.
+    fn rank_uplinks(&self, link: &HubLink) -> ([bool; 4], [bool; 4], Reverse<Duration>) {
+        let (mut carried, mut unmetered, mut min_rtt) = ([false; 4], [false; 4], Duration::MAX);
+        for (uplink, path) in link.dialer.tunnel.iter().flat_map(Tunnel::iter_paths) {
+            if !path.is_up() {
+                continue;
+            }
+            min_rtt = min_rtt.min(path.get_base_rtt());
+            for class in Class::ALL {
+                let is_carried = self.permitted_classes[uplink][class as usize]
+                    && (class != Class::Voice
+                        || path.get_base_rtt().as_secs_f32() < MAX_REALTIME_DELAY);
+                carried[class as usize] |= is_carried;
+                unmetered[class as usize] |= is_carried && !path.is_metered;
+            }
+        }
+        (carried, unmetered, Reverse(min_rtt))
     }
 
     /// Whether the route of `replaced` stalls or is too slow for calls, and `link` has a substitute
@@ -395,11 +432,13 @@ fn compute_loss_margin(links: &[HubLink], uplink: usize) -> Duration {
     PING_INTERVAL.mul_f64(ping_count.max(0.0)).min(LIVE_HUB_MARGIN)
 }
 
-/// Pings every hub on `uplink`, and the active one on its other unmetered uplinks too.
-fn send_probes(links: &mut [HubLink], active: usize, uplink: usize) {
+/// Pings every hub on `uplink`, and the active one on its other uplinks too: on the metered ones only
+/// if `includes_metered`.
+fn send_probes(links: &mut [HubLink], active: usize, uplink: usize, includes_metered: bool) {
     for (position, link) in links.iter_mut().enumerate() {
         for (index, path) in link.dialer.tunnel.iter_mut().flat_map(Tunnel::iter_paths_mut) {
-            if index == uplink || (position == active && path.is_up() && !path.is_metered) {
+            let is_permitted = includes_metered || !path.is_metered;
+            if index == uplink || (position == active && path.is_up() && is_permitted) {
                 path.send_ping();
             }
         }

@@ -31,6 +31,9 @@ const STALL_BACKOFF: Range<Duration> = Duration::from_millis(250)..Duration::fro
 const EARLY_BACKOFF: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(256);
 /// A longer queue, in seconds, explains the loss, and probes would add to it.
 const MAX_QUEUE_DELAY: f32 = 0.040;
+/// For this long after an outage, probes would fill the initial window of a new TCP connection, and
+/// so delay the feedback that resumes the flows.
+const TCP_START_TIME: Duration = Duration::from_secs(3);
 /// An impaired hub is tested again after a random time in this range.
 const RETEST_DELAY: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(20);
 /// A shop repeats its impairment report for this long, and that of another shop counts as long.
@@ -229,6 +232,7 @@ impl Shop {
 
     /// Starts or continues a test, and returns when to call again.
     pub(super) fn test_hubs(&mut self, now: Timestamp) -> Timestamp {
+        self.expire_untestable_records(now);
         // A test ends with its reference, and the retest of another hub gives way to the active one's.
         let running = self.hub_health.running.take().filter(|RunningTest { test, .. }| {
             self.hubs.find_link(test.get_reference_hub()).is_some_and(HubLink::is_healthy)
@@ -268,7 +272,9 @@ impl Shop {
         }
         self.hub_health.tested_loss = self.hub_health.tested_loss.max(loss);
         if let Some(verdict) = test.poll_verdict(now) {
-            if self.is_explained_by_leg(now, &test, connector) {
+            if self.is_explained_by_leg(now, &test, connector)
+                || self.is_explained_by_path(&test, path)
+            {
                 self.hub_health.stall_backoff.start_interval(now, STALL_BACKOFF);
                 return Timestamp::MAX;
             }
@@ -277,6 +283,22 @@ impl Shop {
             return Timestamp::MAX;
         }
         self.hub_health.running.insert(RunningTest { test, connector, path }).test.poll_timeout()
+    }
+
+    /// A retest needs an uplink that reaches both hubs. Without one, a finding would last for good.
+    fn expire_untestable_records(&mut self, now: Timestamp) {
+        let Some(active) = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub)) else {
+            return;
+        };
+        let active_paths: [bool; MAX_PATHS] = std::array::from_fn(|it| active.is_path_up(it));
+        if !active_paths.contains(&true) {
+            return;
+        }
+        for link in self.hubs.links.iter_mut().filter(|link| link.is_healthy()) {
+            if !(0..MAX_PATHS).any(|uplink| active_paths[uplink] && link.is_path_up(uplink)) {
+                link.impairment_record.take_if(|record| now >= record.retest_at);
+            }
+        }
     }
 
     /// Whether the tested hub has only lost its leg to `connector`. That is no impairment: the hub
@@ -294,6 +316,13 @@ impl Shop {
             hubs.map(|hub| self.hubs.find_link(hub).map(|link| link.count_reached(&connectors)));
         let is_failover_late = self.get_active_hub() == Some(tested) && reference_reach > reach;
         !(self.can_test_hub(tested, connector) || test.has_scattered_losses() || is_failover_late)
+    }
+
+    /// Whether the tested hub has only lost its path on the test's uplink, and answers on another.
+    fn is_explained_by_path(&self, test: &PairedProbe, path: usize) -> bool {
+        let link = self.hubs.find_link(test.get_tested_hub());
+        link.is_some_and(|link| link.dialer.is_working() && !link.is_path_up(path))
+            && !test.has_scattered_losses()
     }
 
     fn send_bare_probe(&mut self, now: Timestamp, peer: GatewayId, path: usize, probe: HubProbe) {
@@ -371,7 +400,9 @@ impl Shop {
         let path = std::iter::once(control).chain(0..MAX_PATHS).find(reaches_both)?;
         let signal = session.get_signal(path);
         let queue_delay = signal.queue_delay.max(signal.return_queue_delay) - signal.jitter;
-        (queue_delay < MAX_QUEUE_DELAY).then(|| {
+        let recovered_at = self.hubs.find_link(tested)?.get_change_time();
+        let is_starting = signal.is_reliable && now < recovered_at + TCP_START_TIME;
+        (queue_delay < MAX_QUEUE_DELAY && !is_starting).then(|| {
             let test = PairedProbe::new(tested, reference, (now.as_micros() / 1000) as u32);
             RunningTest { test, connector, path }
         })

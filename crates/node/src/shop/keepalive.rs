@@ -9,6 +9,8 @@ use super::hub_pool::HubPool;
 
 /// The time between queries. It bounds the detection of a dead standby.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// The same for each of the two standbys of an idle shop on a long path, so that they cost as much as one.
+const SHARED_QUERY_INTERVAL: Duration = Duration::from_secs(2);
 /// The time between pings on a path without other packets. The first bounds the detection of a dead
 /// hub while a shop waits for a response.
 const CONTROL_PATH_KEEPALIVE: Duration = Duration::from_millis(100);
@@ -54,6 +56,8 @@ pub(super) struct Schedule {
     /// Whether the shop would take seconds to notice a dead hub. That is safe only with a standby,
     /// through which a connector can wake it.
     is_quiet: bool,
+    /// Whether the shop keeps a second standby, because its fastest uplink has a long RTT.
+    has_long_rtt: bool,
     /// For each uplink: the first class that it permits, and that no unmetered one can carry.
     dependent_classes: [Option<Class>; MAX_PATHS],
 }
@@ -86,7 +90,7 @@ impl Schedule {
                     && !unmetered.any(|(other, path)| can_carry(class, other, path))
             })
         });
-        Self { activity, is_metered, is_quiet, dependent_classes }
+        Self { activity, is_metered, is_quiet, has_long_rtt: pool.has_long_rtt, dependent_classes }
     }
 
     pub(super) fn is_quiet(self) -> bool {
@@ -134,6 +138,8 @@ impl Schedule {
             METERED_STANDBY_QUERY_INTERVAL
         } else if self.is_quiet && !has_report {
             QUIET_QUERY_INTERVAL
+        } else if self.has_long_rtt && !is_active && self.activity == Activity::Idle {
+            SHARED_QUERY_INTERVAL
         } else {
             QUERY_INTERVAL
         }

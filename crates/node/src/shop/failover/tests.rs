@@ -219,6 +219,26 @@ fn fiber_is_given_up_for_a_hub_that_carries_calls_if_lte_may_replace_it() {
 }
 
 #[test]
+fn shop_settles_on_one_hub_if_each_uplink_reaches_another() {
+    for (payment_uplink, expected_hub) in [(FIBER, 0), (LTE, 1)] {
+        let mut fixture = Fixture::new();
+        for uplink in [FIBER, LTE] {
+            let is_payment_uplink = uplink == payment_uplink;
+            fixture.failover.permitted_classes[uplink] =
+                [is_payment_uplink, true, true, !is_payment_uplink];
+        }
+        let permitted_classes = fixture.failover.permitted_classes;
+        let is_dropped = |hub, uplink| hub != uplink;
+        fixture.run_until_switch(3000, is_dropped);
+        fixture.failover.permitted_classes = permitted_classes;
+        assert_eq!(fixture.run_until_switch(5000, is_dropped), None);
+        assert_eq!(fixture.active, expected_hub);
+        let switch = fixture.run_until_switch(2000, |hub, it| hub == expected_hub || hub != it);
+        assert!(matches!(switch, Some((..1000, false))), "{switch:?}");
+    }
+}
+
+#[test]
 fn lossy_uplink_extends_the_comparison_but_a_lossy_hub_does_not() {
     for (lossy_hub_count, expected_millis) in [(1, 0..250), (2, 300..850)] {
         let mut fixture = Fixture::new();
