@@ -16,10 +16,15 @@ took several periods. Bulk gets a turn 0.5 s after its last one, which had passe
 That rule applies only once per turn of video. A packet takes at most 0.25 s at the rate that the backlog has really had.
 In two runs of the case, video had 1.8 and 3.6 s, and bulk 1.2 and 1.8 s.
 
-## Open
+## The remaining stalls
 
-The 3.6 s, on two cores of a busy host, exceed the limit, so the case stays marked as open. That stall was not traced.
+Video still had 3.1 and 3.6 s in some runs. A log of each chunk showed that the shop has two to four turns per period, and that the
+packet of the last turn usually spans the pause. Each such packet, of either class, delays the video behind it by a period.
+
+For 2 s after a pause of 250 ms or more, a packet is therefore no longer than the burst in which it leaves. That costs CPU time
+per byte on such a host. In three runs, video had 1.5 to 1.8 s, and the worst stream 1.8 to 2.4 s.
 
 ## Tests
 
-The case, which needs an idle machine, and `video_has_every_second_turn_if_each_packet_outlasts_the_debt_of_bulk`.
+The case, which needs an idle machine, `packet_leaves_in_one_burst_after_a_long_pause` and
+`video_has_every_second_turn_if_each_packet_outlasts_the_debt_of_bulk`.

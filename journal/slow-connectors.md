@@ -60,7 +60,8 @@ In `slow-connector`, new calls had 152 to 173 ms on five seeds, and now have 1.7
 ## The replacement of a satellite subflow
 
 A timeout of 2 s and a handshake took 3.8 s in sequence. With chunks in flight, the handshake now starts after 1.3 s, and the old subflow stays in use meanwhile.
-The test allows 2.95 s. A handshake that loses a packet, or an RTT over about 0.65 s, still exceeds 3 s.
+The test allows 2.95 s. A handshake that loses a packet, or an RTT over about 0.65 s, still exceeded 3 s
+([later](bug-satellite-subflow-replacement.md)).
 
 ## Open
 
