@@ -20,6 +20,10 @@ hub of an earlier release the best level still counts. While a hub does not answ
 A lead of the same tester said that `PathsDown` ends when the hubs drop a shop, 20 minutes into its outage. A recording
 rule now keeps those series while the shop is enrolled.
 
+The first version made a staged push keep such `unknown` shops in its baseline. When the hub returned, they counted as
+newly offline, which rolled back a harmless candidate or excused a failing canary (`review-1`, `review-4`). The baseline
+now leaves out every shop that a hub lists as offline.
+
 ## Cost
 
 One more series per shop. While a hub is down, shops that really are offline show as `unknown`, so `policy status
@@ -27,4 +31,4 @@ One more series per shop. While a hub is down, shops that really are offline sho
 
 ## Tests
 
-`console-22`, `console-3`, and `tests/test_alerts.py`.
+`console-22`, `console-3`, `review-1`, `review-4`, and `tests/test_alerts.py`.

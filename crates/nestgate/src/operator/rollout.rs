@@ -229,7 +229,9 @@ fn build_baseline<'a>(
 ) -> HashMap<&'a str, ShopStatus<'a>> {
     let select_shop = |shop: ShopStatus<'a>| match repeated_names.contains(shop.name) {
         true => Some(ShopStatus { health: None, level: Some(HealthLevel::Healthy), ..shop }),
-        false => Some(shop).filter(|shop| is_online(shop) || shop.level.is_none()),
+        false => {
+            Some(shop).filter(|it| is_online(it) || (it.level.is_none() && !it.is_listed_offline))
+        }
     };
     let shops = shops.into_iter().filter(|shop| shop.has_connected).filter_map(select_shop);
     shops.map(|shop| (shop.name, shop)).collect()
@@ -376,6 +378,11 @@ impl Watch<'_> {
         let before = &self.baseline[shop.name];
         // A shop whose hub did not answer before the push may have been offline all along.
         let Some(after) = shop.health else { return before.level.map(|_| shop.describe_faults()) };
+        // Its hub can also return and list it as offline, which must not excuse a canary's fault.
+        let is_offline = after.get_level() == HealthLevel::Offline;
+        if is_offline && before.level.is_none() && !self.canary_names.contains(shop.name) {
+            return None;
+        }
         let old_faults = before.health.map_or(&[][..], |health| &health.faults);
         // These outlast their cause, which can be an earlier attempt with the same candidate.
         let is_failure = |fault: &Fault| matches!(fault, Fault::PaymentsFail | Fault::CallsFail);

@@ -26,6 +26,9 @@ pub(crate) struct ShopStatus<'a> {
     /// The active hub, and what it says.
     pub(crate) hub: Option<&'a str>,
     pub(crate) health: Option<&'a ShopHealth>,
+    /// Whether `level` would be `Offline` if all hubs had answered, because one lists the shop so.
+    #[serde(skip)]
+    pub(crate) is_listed_offline: bool,
 }
 
 impl ShopStatus<'_> {
@@ -127,6 +130,7 @@ pub(crate) fn list_shops(sample: &Sample) -> Vec<ShopStatus<'_>> {
     for shop in shops.values_mut().filter(|_| !sample.errors.is_empty()) {
         if shop.level == Some(HealthLevel::Offline) {
             (shop.level, shop.hub, shop.health) = (None, None, None);
+            shop.is_listed_offline = true;
         }
     }
     let mut shops: Vec<_> = shops.into_values().collect();
