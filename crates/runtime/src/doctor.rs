@@ -89,6 +89,8 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
             if let Some(address) = config.enrollment_listen {
                 doctor.check_port(Transport::Tcp, address, false);
             }
+            // Enrollment can share a TCP listener's address.
+            doctor.sockets.clear();
             for address in config.list_tcp_addresses().into_iter().filter(|_| snapshot.is_none()) {
                 let result = bind_listener(address).map(drop);
                 doctor.add_finding(Severity::Warning, &format!("tcp {address}"), result);

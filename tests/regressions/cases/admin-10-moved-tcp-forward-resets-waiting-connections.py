@@ -8,7 +8,6 @@ CONTROL=1 reloads without the change.
 """
 
 import socket
-import struct
 import threading
 import time
 from pathlib import Path
@@ -41,8 +40,6 @@ def send_payments():
                 till.connect(("10.128.0.1", 8583))
                 till.sendall(bytes(100))
                 receive_exactly(till, 100)
-                # In TIME_WAIT, the connections would exceed one device's share of the ports.
-                till.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             results.append(None)
         except (OSError, EOFError) as error:
             results.append(get_error_name(error))

@@ -18,7 +18,7 @@ use super::{Ingress, SocketOptions};
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
 use crate::handover::{bind_beside_predecessor, inherit_or_open, take_covered_listeners};
-use crate::socket::{get_syn_dscp, set_dscp, set_option, to_ip_address};
+use crate::socket::{covers_address, get_syn_dscp, set_dscp, set_option, to_ip_address};
 
 /// The most connections that wait in the kernel, for example for the first policy.
 const BACKLOG: i32 = 4096;
@@ -60,6 +60,16 @@ impl Listeners {
             Ingress::Transparent => open_sockets(options, address, ingress)?,
             Ingress::Forward { destination } => {
                 let mut sockets = FORWARD_SOCKETS.lock().unwrap_or_else(PoisonError::into_inner);
+                // Two inherited sockets need no `bind`, which would fail at the next start.
+                let overlaps = |other: SocketAddr| {
+                    other != address
+                        && other.port() != 0
+                        && (covers_address(address, other) || covers_address(other, address))
+                };
+                if sockets.iter().any(|((other, _), it)| it.strong_count() > 0 && overlaps(*other))
+                {
+                    return Err(io::Error::from_raw_os_error(libc::EADDRINUSE));
+                }
                 let shared = sockets.entry((address, destination)).or_default();
                 // A second forward of this worker with the same addresses must fail to bind.
                 let is_new =

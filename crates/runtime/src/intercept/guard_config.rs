@@ -24,6 +24,9 @@ pub(crate) struct GuardConfig {
     pub(crate) intercept: Option<InterceptConfig>,
     #[serde(flatten)]
     uplink_interfaces: UplinkInterfaces,
+    /// Those of a shop's `[[hub]]` tables, which `enroll` must reach.
+    #[serde(default)]
+    hub_addresses: Vec<std::net::IpAddr>,
 }
 
 impl GuardConfig {
@@ -33,12 +36,23 @@ impl GuardConfig {
             intercept.prefixes.extend(&fallback.prefixes);
         }
         let uplink_interfaces = load_uplink_interfaces(config);
-        Self { gateway: config.gateway.clone(), intercept, uplink_interfaces }
+        let addresses = config.hubs.iter().flat_map(|hub| &hub.addresses);
+        let hub_addresses =
+            addresses.filter_map(|it| Some(it.get_socket_address()?.ip())).collect();
+        Self { gateway: config.gateway.clone(), intercept, uplink_interfaces, hub_addresses }
     }
 
     pub(crate) fn for_connector(config: &ConnectorConfig) -> Self {
-        let (gateway, intercept) = (config.gateway.clone(), config.intercept.clone());
-        Self { gateway, intercept, uplink_interfaces: Default::default() }
+        Self::without_uplinks(config.gateway.clone(), config.intercept.clone())
+    }
+
+    fn without_uplinks(gateway: GatewayConfig, intercept: Option<InterceptConfig>) -> Self {
+        Self {
+            gateway,
+            intercept,
+            uplink_interfaces: Default::default(),
+            hub_addresses: Vec::new(),
+        }
     }
 
     pub(super) fn load(config_path: &Path) -> anyhow::Result<Self> {
@@ -46,7 +60,7 @@ impl GuardConfig {
         Ok(match gateway.role {
             Role::Shop => Self::for_shop(&ShopConfig::load(config_path)?),
             Role::Connector => Self::for_connector(&ConnectorConfig::load(config_path)?),
-            Role::Hub => Self { gateway, intercept: None, uplink_interfaces: Default::default() },
+            Role::Hub => Self::without_uplinks(gateway, None),
         })
     }
 
@@ -63,7 +77,9 @@ impl GuardConfig {
 
     /// Returns `None` for a gateway without `[intercept]`.
     pub(super) fn load_inputs(self) -> Option<RuleInputs> {
-        Some(RuleInputs::load(&self.gateway, self.intercept?, self.uplink_interfaces))
+        let mut inputs = RuleInputs::load(&self.gateway, self.intercept?, self.uplink_interfaces);
+        inputs.control_addresses = self.hub_addresses;
+        Some(inputs)
     }
 
     pub(crate) fn save_copy(&self) {
