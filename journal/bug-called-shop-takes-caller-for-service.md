@@ -29,3 +29,5 @@ has arrived still has the called shop's own class, as does every routed reply of
 
 `console-16`, `called_shop_gives_a_call_the_class_of_the_calling_shop` and
 `routed_reply_to_another_shop_has_the_class_of_its_flow`.
+
+`review-6`, by another independent model tester, covers routed replies.

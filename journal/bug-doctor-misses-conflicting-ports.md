@@ -1,6 +1,6 @@
 # `doctor` missed two listeners on one port
 
-Script: `console-9`.
+Scripts: `console-9`, `review-5`.
 
 ## Found by
 
@@ -16,8 +16,9 @@ It closed each socket before it bound the next.
 
 ## Fix
 
-It keeps them until its end.
+It keeps them. That first made a hub's `enrollment_listen` conflict with its `tcp_listen`, which may share an address,
+so it closes them before it checks the latter.
 
 ## Tests
 
-The case.
+The two cases.

@@ -1,6 +1,6 @@
 # A reload that moved a TCP forward reset queued connections
 
-Script: `admin-10`.
+Scripts: `admin-10`, `review-2`.
 
 ## Found by
 
@@ -24,7 +24,11 @@ handover. In the other direction the new listener is the preferred one from its 
 
 One descriptor per earlier address, until a restart.
 
+## Regression of the fix
+
+A later reload could add a forward on the inherited address, since neither socket needed a `bind`. The next start then
+failed. Overlapping forwards are now refused without one.
+
 ## Tests
 
-`admin-10`. Its clients now close with a reset, as their 12,000 connections in `TIME_WAIT` exceed one device's share of
-a connector's ports.
+The two cases.
