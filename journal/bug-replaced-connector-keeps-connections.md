@@ -1,6 +1,6 @@
-# A connector whose key was replaced kept its servers' connections
+# A connector whose key was replaced keeps its servers' connections
 
-Found by an independent model tester: `sockets-12`.
+Found by an independent model tester: `sockets-12`. This bug is open.
 
 ## Symptom
 
@@ -10,15 +10,16 @@ A push gave a running connector's entry a new key. The tills were reset, but the
 
 A connector that did not find its key in the policy kept its previous name, and that name was still in the service.
 
-## Fix
+## Failed attempt
 
-Without an entry for its key, a connector belongs to no service, so the push denies all its flows.
+Without an entry for its key, a connector belonged to no service, so the push denied all its flows. It then also denied
+the openings that arrived before the shop had the version: `clients-7` got `ECONNREFUSED` in 3 of 7 runs. That is worse
+than the bug, so it was undone.
 
-## What remains
+## Next step
 
-The far end of a connection between two shops gets its reset only once the connector with the new key runs, because a reset
-needs that one's denial. `policy status` counts the old process's acknowledgement under its configured name.
+End the open flows, and refuse new ones with a reason after which the shop tries the next connector.
 
 ## Tests
 
-The case.
+The case, which is expected to fail.

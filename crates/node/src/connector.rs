@@ -344,10 +344,10 @@ impl Gateway for Connector {
                 }
             });
             self.ownership.iter_mut().for_each(|ownership| ownership.set_policy(&policy));
-            // Hubs and shops know a connector by its key, so a version can rename it. Without an
-            // entry it belongs to no service, even if another key has its name.
-            let entry = policy.find_connector(self.identity.key.derive_public_key());
-            self.sessions.set_name(entry.map_or("", |entry| &entry.name));
+            // Hubs and shops know a connector by its key, so a version can rename it.
+            if let Some(entry) = policy.find_connector(self.identity.key.derive_public_key()) {
+                self.sessions.set_name(&entry.name);
+            }
             self.sessions.set_policy(now, policy);
             self.policy.announce_policy(None, &mut self.sessions.events);
         }
