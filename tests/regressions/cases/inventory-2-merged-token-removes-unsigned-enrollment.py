@@ -3,7 +3,7 @@
 Trigger: a pending shop enrolls, and no change of the inventory follows. The store is rolled back
 while no gateway runs. A second operator, whose files are as old, sees the shop as pending and runs
 `shops token --all-pending`. Then the hubs start with their disks.
-Expected: the shop is enrolled with its key, as nobody has used the second token.
+Expected: within 8 s the shop is enrolled with its key, as nobody has used the second token.
 Failure: the shop is pending, because the merge drops the first token with its claim.
 CONTROL=1 lets the second operator import a shop instead.
 """
@@ -12,7 +12,7 @@ import json
 import time
 from pathlib import Path
 
-from harness.case import IS_CONTROL, RUN_DIRECTORY, report_verdict, wait_until
+from harness.case import IS_CONTROL, RUN_DIRECTORY, measure_delay, report_verdict, wait_until
 from harness.nodes import add_node, run_shell
 from harness.single_host import run_on_host, run_setup, start_on_host
 
@@ -57,6 +57,9 @@ else:
 for name in HUBS:
     start_on_host(name)
 time.sleep(4)
-wait_until(lambda: get_identity("d") == get_identity("second") == expected, 20)
+delay_s = 4 + measure_delay(lambda: get_identity("d") == get_identity("second") == expected, 20)
 identities = [get_identity(operator) for operator in ("d", "second")]
-report_verdict(identities == [expected] * 2, f"expected {expected}; the operators see {identities}")
+report_verdict(
+    identities == [expected] * 2 and delay_s <= 8,
+    f"expected {expected}; after {delay_s} s, the operators see {identities}",
+)

@@ -1,7 +1,7 @@
 """A hub's etcd credentials can write only acknowledgements and enrollments.
 
 Trigger: a client with the files of hub-1 sends a put inside a nested transaction.
-Expected: it is refused, like the same put in a plain transaction.
+Expected: it is refused, like the same put in a plain transaction, also without the login.
 Failure: etcd checks no permission inside the nested one, and the value of state/policy is
 replaced.
 CONTROL=1 sends the plain transaction.
@@ -79,6 +79,9 @@ calls = [("kv/txn", it) for it in [request] + ([] if IS_CONTROL else nested)] + 
     ("auth/disable", {}),
 ]
 accepted = [it for it, body in calls if "permission denied" not in str(call_etcd(it, body, token))]
+# Without the login, the certificate alone must permit nothing.
+calls.append(("kv/range", {"key": POLICY_KEY}))
+accepted += [f"{it} without a login" for it, body in calls if "header" in call_etcd(it, body)]
 status, output = run_nestgate("policy status")
 report_verdict(
     not accepted and status == 0 and "current version: 2" in output,

@@ -4,6 +4,8 @@ import atexit
 import contextlib
 import ctypes
 import errno
+import itertools
+import math
 import os
 import resource
 import shutil
@@ -14,6 +16,7 @@ import time
 from pathlib import Path
 
 PR_SET_CHILD_SUBREAPER = 36
+MAX_POLL_S = 0.2
 
 BINARY = str(Path(sys.argv[1]).absolute())
 IS_CONTROL = os.environ.get("CONTROL") == "1"
@@ -42,6 +45,26 @@ def wait_until(condition, timeout_s):
             return round(time.monotonic() - started_at, 2)
         time.sleep(0.1)
     return None
+
+
+def measure_delay(condition, timeout_s):
+    """Returns the seconds until `condition()` is true, or infinity after `timeout_s`.
+
+    A stall of the host or its disk counts as at most MAX_POLL_S, because each poll syncs a file.
+    """
+    poll_times = [time.monotonic()]
+
+    def poll_condition():
+        with Path(RUN_DIRECTORY, "disk-probe").open("wb") as file:
+            os.fsync(file.fileno())
+        is_true = condition()
+        poll_times.append(time.monotonic())
+        return is_true
+
+    if wait_until(poll_condition, timeout_s) is None:
+        return math.inf
+    durations = (end - start for start, end in itertools.pairwise(poll_times))
+    return round(sum(min(duration, MAX_POLL_S) for duration in durations), 2)
 
 
 def report_verdict(has_passed, figure):
