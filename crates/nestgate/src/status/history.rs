@@ -119,6 +119,10 @@ pub(super) fn fetch_history(
     }
     let mut events = merge_events(events);
     remove_false_outages(&mut events);
+    if !merged.errors.is_empty() {
+        mark_unconfirmed_outages(&mut events);
+    }
+    events.iter_mut().for_each(|it| drop(it.event.fields.remove("attach_counter")));
     events.retain(|it| period.contains(&it.event.unix_ms));
     MergedHistory { events, ..merged }
 }
@@ -128,15 +132,14 @@ pub(super) fn fetch_history(
 /// lost, and a restart resets the counter.
 fn remove_false_outages(events: &mut Vec<MergedEvent>) {
     let (mut latest, mut restarted_ms) = (None, None);
-    events.retain_mut(|MergedEvent { hub, event }| {
-        let Some(counter) = event.fields.remove("attach_counter") else { return true };
+    events.retain(|MergedEvent { hub, event }| {
+        let Some(counter) = event.fields.get("attach_counter") else { return true };
         let counter = counter.as_u64();
         if let Some(hub) = event.fields.get("hub") {
             latest = Some((hub.clone(), counter));
             restarted_ms = (counter == Some(0)).then_some(event.unix_ms).or(restarted_ms);
             return true;
         }
-        let is_offline = event.fields.get("health").is_some_and(|health| health == "offline");
         let has_restarted =
             restarted_ms.is_some_and(|it| event.unix_ms - it <= MAX_OFFLINE_DELAY_MS);
         let is_superseded =
@@ -144,8 +147,29 @@ fn remove_false_outages(events: &mut Vec<MergedEvent>) {
                 true => counter < *latest_counter,
                 false => counter <= *latest_counter || has_restarted,
             };
-        !(is_offline && latest.as_ref().is_some_and(is_superseded))
+        !(is_offline(event) && latest.as_ref().is_some_and(is_superseded))
     });
+}
+
+/// The shop may have moved to a hub that did not answer. This makes each `offline` event `unknown`,
+/// unless the counter of the shop's next event excludes an attachment in between.
+fn mark_unconfirmed_outages(events: &mut [MergedEvent]) {
+    let mut counter_before_next = None;
+    for MergedEvent { event, .. } in events.iter_mut().rev() {
+        let counter = event.fields.get("attach_counter").and_then(Value::as_u64);
+        if !is_offline(event) {
+            let step = u64::from(event.fields.contains_key("hub"));
+            counter_before_next = counter.map_or(counter_before_next, |it| it.checked_sub(step));
+        } else if counter.is_none() || counter != counter_before_next {
+            let cause = "does not reach this hub, and may be on one that did not answer";
+            event.fields.insert("health".into(), "unknown".into());
+            event.fields.insert("cause".into(), cause.into());
+        }
+    }
+}
+
+fn is_offline(event: &HistoryEvent) -> bool {
+    event.fields.get("health").is_some_and(|health| health == "offline")
 }
 
 /// Sorts `events` by time, and drops those that two hubs have logged.
@@ -223,6 +247,27 @@ mod tests {
         };
         assert!(is_kept(3, "a", 3) && is_kept(0, "a", 1) && is_kept(3, "b", 4));
         assert!(!is_kept(3, "a", 1) && !is_kept(3, "b", 2) && !is_kept(0, "b", 5));
+    }
+
+    #[test]
+    fn outage_is_unknown_unless_the_next_event_excludes_another_attachment() {
+        for (next, expected) in [
+            (serde_json::json!({}), "unknown"),
+            (serde_json::json!({ "health": "healthy", "attach_counter": 3 }), "offline"),
+            (serde_json::json!({ "health": "healthy", "attach_counter": 5 }), "unknown"),
+            (serde_json::json!({ "hub": "a", "attach_counter": 4 }), "offline"),
+            (serde_json::json!({ "hub": "a", "attach_counter": 5 }), "unknown"),
+            (serde_json::json!({ "hub": "a", "attach_counter": 0 }), "unknown"),
+        ] {
+            let outage = serde_json::json!({ "health": "offline", "attach_counter": 3 });
+            let mut events = [outage, next.clone()].map(|fields| {
+                let fields = serde_json::from_value(fields).unwrap();
+                let event = HistoryEvent { unix_ms: 0, message: String::new(), fields };
+                MergedEvent { hub: "a".into(), event }
+            });
+            mark_unconfirmed_outages(&mut events);
+            assert_eq!(events[0].event.fields["health"], expected, "next = {next}");
+        }
     }
 
     #[test]
