@@ -1,6 +1,6 @@
 # The guard blocked enrollment at hubs with private addresses
 
-Script: `review-9`. It was a regression of the fix for `guard-8`.
+Scripts: `review-9` and `trust-11`. It was a regression of the fix for `guard-8`.
 
 ## Found by
 
@@ -16,12 +16,13 @@ The guard exempted only the hubs of the stored policy from its block of private 
 
 ## Fix
 
-It also exempts the IP addresses of the configuration's hubs.
+It also exempts the IP addresses of the configuration's hubs. The guard cannot know a hub that has only a DNS name there, or
+that only the token names. So `enroll` repeats a rejected connection with the gateway's own packet mark.
 
 ## Limits
 
-A hub that has only a DNS name there, or that only the token names, stays blocked until `nestgate cleanup`.
+That mark needs `CAP_NET_ADMIN`, like the `nestgate cleanup` that was needed before.
 
 ## Tests
 
-The case.
+Both cases.

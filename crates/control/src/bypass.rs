@@ -9,6 +9,8 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use socket2::{Domain, Socket, Type};
 
+/// Marks the gateway's own packets, which use the host's ordinary routes.
+pub const BYPASS_MARK: u32 = 0x6e67_0000;
 /// The `SO_PRIORITY` by which the rules tell these sockets from those toward applications, which have
 /// the same mark. Queueing disciplines read only its low bits, and treat it like 0.
 pub const CONTROL_PRIORITY: u32 = 0x6e67_0000;

@@ -23,6 +23,7 @@ use socket2::{Domain, Socket, Type};
 use self::channel::Channel;
 pub use self::service::{EnrollmentService, start_enrollment_service};
 pub use self::token::{Token, issue_token};
+use crate::bypass::BYPASS_MARK;
 use crate::resolver::resolve_address;
 use crate::store::Claim;
 use crate::tcp_fallback::{Preface, TCP_FALLBACK_PORT, create_client_session};
@@ -102,8 +103,23 @@ enum Response {
     Unavailable,
 }
 
+/// A guard without a policy rejects a private `address` that it does not know as a hub's. The second
+/// attempt has the gateway's own mark, which needs `CAP_NET_ADMIN`.
 fn connect_stream(address: SocketAddr, timeout: Duration) -> io::Result<TcpStream> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    socket.set_tcp_mss(SEGMENT_SIZE)?;
-    socket.connect_timeout(&address.into(), timeout).map(|()| socket.into())
+    let create_socket = || {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_tcp_mss(SEGMENT_SIZE).map(|()| socket)
+    };
+    let connect_socket =
+        |socket: Socket| socket.connect_timeout(&address.into(), timeout).map(|()| socket.into());
+    connect_socket(create_socket()?).or_else(|error| {
+        // The guard's ICMP error gives the first kind in IPv4, and the second in IPv6.
+        let is_rejected =
+            matches!(error.kind(), ErrorKind::HostUnreachable | ErrorKind::PermissionDenied);
+        let socket = create_socket()?;
+        match is_rejected && socket.set_mark(BYPASS_MARK).is_ok() {
+            true => connect_socket(socket),
+            false => Err(error),
+        }
+    })
 }

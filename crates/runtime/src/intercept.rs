@@ -63,10 +63,9 @@ use crate::netlink::Monitor;
 use crate::reverse_path::ReversePathFilter;
 use crate::stored_uplinks::UplinkInterfaces;
 use nestgate_control::bypass;
+pub(crate) use nestgate_control::bypass::BYPASS_MARK;
 use nestgate_control::store::{load_stored_inventory, load_stored_policy};
 
-/// Marks the gateway's own packets, which use the host's ordinary routes.
-pub(crate) const BYPASS_MARK: u32 = 0x6e67_0000;
 /// Like [`BYPASS_MARK`], for proxied datagrams whose answers must be proxied too.
 pub(crate) const REPLY_MARK: u32 = BYPASS_MARK | 1;
 /// Selects both of the marks above.
