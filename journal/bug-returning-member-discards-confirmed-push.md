@@ -22,7 +22,7 @@ state must be saved before the start, because members 1 and 3 can win the electi
 `--force-new-cluster` drops entries above the commit index on the disk, and etcd syncs that index only with the next entry.
 So each commit of an operator is followed by an empty entry. A member now counts as caught up only after a write through it.
 
-## What no design can do (`trust-6`)
+## Two promises conflict (`trust-6`)
 
 | run | members 1 and 3 | member 2 | promise |
 | --- | --- | --- | --- |
@@ -32,6 +32,10 @@ So each commit of an operator is followed by an empty entry. A member now counts
 The two disks are equal in both runs, as member 3 never saw the push and the snapshot predates it. Waiting for member 2 blocks
 run B for good, and with it every hub that the power failure has restarted. A timeout only makes run A longer. Confirming a
 push only on all three members makes the runs differ, but then one lost member stops all pushes, against STORE-2.
+
+One design is safe in run A: after a start without a quorum, wait for all members, and give the operator an override. It was
+rejected because it gives up run B's unaided restart. One dead member and one restart would stop the store, and with it every
+hub that starts, whereas run A needs a rolled-back disk, a lagging member and a third one down at once.
 
 ## The same start
 

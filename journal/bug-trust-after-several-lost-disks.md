@@ -19,17 +19,27 @@ Waiting for those hubs always would let one retired hub end all starts without t
 The costs: a version stays unacknowledged while all hubs that it keeps are dead. A shop with a retired hub in its configuration
 does not start while the store and all connectors are down, when it could carry only local and guests' traffic.
 
-`trust-7` stays open. The first rule also lapses if the shop restarts before its acknowledgement, as its disk then has only
-the newer version.
+### Connectors without the store (`trust-7`)
 
-| run | hub-1 and the connector | hub-2, of the shop's configuration | promise |
+The second rule relies on connectors leaving the removed hubs, but nothing waited for that. A first argument held that no fix
+exists: only withholding the acknowledgement helps, and an old hub that is destroyed would withhold it for good. A model that
+checked the argument saw that a connector can be the witness too. If a version keeps no old hub, and no old hub has it, the shop
+now dials the version's hubs, and acknowledges once they have reached every connector that it keeps. That state
+[survives a restart](bug-restart-releases-withheld-acknowledgement.md).
+
+The cost: such a version stays unacknowledged while one of those connectors is dead, until a push removes it. Meanwhile the
+shop keeps a tunnel to every hub.
+
+What remains is a push that replaces all hubs and all connectors, while the old ones run without the store:
+
+| run | hub-1 and connector-1 | hub-2, of the shop's configuration | promise |
 | --- | --- | --- | --- |
 | A | have version 2, which is current; the store is down | retired | POL-4: the shop must start |
 | B | have version 2, and are cut off from the store | has replaced hub-1 in version 3, which the shop has acknowledged; now down | POL-1: it must not |
 
 With the disk of version 2, everything that the shop reaches is equal in both runs. So only withholding the acknowledgement
-in B could help. But until hub-1 returns, B equals a run in which hub-1 is destroyed. There, no version could ever be
-acknowledged again, and every staged push would roll back (POL-11).
+in B could help. But until they return, B equals a run in which both are destroyed. There, no version could ever be
+acknowledged again, and every staged push would roll back (POL-11). `trust-13` shows this rest.
 
 ## A retired key in a rolled-back store (`trust-3`, open)
 
@@ -43,3 +53,14 @@ not help: the hub knows its peers only from that policy, so the thief lists its 
 exempts a lost state directory for this reason. Any hub, connector or operator that has its disk blocks such a store, and
 every shop with its disk refuses the version. Writing the new key beside the configuration was rejected, because the units
 mount that directory read-only and a lost disk loses it too.
+
+A second review found no gap in this proof, and no smaller fix. Each way to narrow it needs evidence that the hub does not have:
+
+| option | why it does not help |
+| --- | --- |
+| take a later chain of keys from a shop or a connector that connects | the thief's policy lists its own connectors, its inventory its own shops, and a hub talks to no others. The case also stops every holder of the chain |
+| keep the chain in the store under a key of its own | the rollback removes it with the rest |
+| require a recent signature by the policy key | the thief has that key, and run A has no operator at hand |
+| refuse to start with an empty disk until an operator confirms | breaks FAIL-1 for every replaced disk |
+
+The operator can close it: a `policy_key` that is updated in the configuration after a rotation survives the state directory.

@@ -55,7 +55,7 @@ use self::acknowledgements::merge_acknowledgements;
 use self::backend::Backend;
 pub(crate) use self::claim::{Claim, TokenRefusal};
 pub use self::client::{StoreHandle, Waker, start_store_client};
-pub use self::disk::load_stored_policy;
+pub use self::disk::{load_previous_policy, load_stored_policy};
 pub use self::import::{ImportSummary, ShopImport};
 pub use self::inventory::{EnrollmentToken, Identity, Inventory, InventoryShop};
 pub use self::inventory_copy::load_stored_inventory;

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use nestgate_control::store::load_previous_policy;
 use nestgate_node::{Connector, Hub, Shop};
 use nestgate_runtime::config::{ConfigFile, ConnectorConfig, GatewayConfig, HubConfig, ShopConfig};
 use nestgate_runtime::gateway::{Start, run_connector, run_hub, run_shop};
@@ -71,6 +72,7 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
             let fallback = config.build_fallback_policy()?;
             run_shop(&config, start, |now, settings| {
                 let mut shop = Shop::new(now, settings);
+                shop.set_previous_policy(load_previous_policy(&config.gateway));
                 fallback.iter().for_each(|policy| shop.set_fallback_policy(now, policy.clone()));
                 shop
             })

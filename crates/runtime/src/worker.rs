@@ -349,7 +349,12 @@ impl EventSink<'_> {
             );
             match applications.handle_event(gateway, event) {
                 Some(Event::Store(request)) => self.store.submit_request(request),
-                Some(event) => (self.notify)(WorkerEvent::Event(event)),
+                Some(event) => {
+                    if let Event::PolicyAcknowledged(version) = event {
+                        self.store.handle_acknowledgement(version);
+                    }
+                    (self.notify)(WorkerEvent::Event(event))
+                }
                 None => {}
             }
         }

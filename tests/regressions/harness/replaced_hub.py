@@ -50,10 +50,15 @@ def start_with_first_hub(isolated_names):
     GATEWAYS["hub-1"].send_signal(signal.SIGSTOP)
 
 
-def replace_first_hub():
+def apply_version_without_first_hub():
     push_without_hub("hub-1")
     stop_gateway("shop-1")
     GATEWAYS["shop-1"] = start_on_host("shop-1")
+    assert wait_until(lambda: get_shop_version() == 3, 40) is not None, "set-up failed: no version"
+
+
+def replace_first_hub():
+    apply_version_without_first_hub()
     seconds = wait_until(lambda: get_acknowledged_version() == 3, 40)
     assert seconds is not None, "set-up failed: version 3 is not acknowledged"
 
@@ -72,3 +77,14 @@ def restart_with_old_disk(has_second_hub):
 
 def report_version(version):
     report_verdict(version in (None, 3), f"the shop acts on version {version}; acknowledged: 3")
+
+
+def check_old_disk(has_second_hub):
+    """Fails if the shop's old disk gives a version below the one that it has acknowledged."""
+    wait_until(lambda: get_acknowledged_version() == 3, 10)
+    acknowledged = get_acknowledged_version()
+    version = restart_with_old_disk(has_second_hub)
+    report_verdict(
+        version is None or version >= acknowledged,
+        f"the shop acts on version {version}; acknowledged: {acknowledged}",
+    )

@@ -60,7 +60,7 @@ impl StoreHandle {
                 for index in others {
                     self.client.send_event(index, StoreEvent::PolicyChanged(policy.clone()));
                 }
-                let _ = self.queues.writes.send((self.worker_index, policy));
+                let _ = self.queues.writes.send(DiskRequest::Persist(self.worker_index, policy));
             }
             StoreRequest::ResolveHost(host) => {
                 let client = Arc::clone(&self.client);
@@ -80,6 +80,11 @@ impl StoreHandle {
                 let _ = self.queues.acknowledgements.send((self.worker_index, gateway, version));
             }
         }
+    }
+
+    /// Takes the version of an [`Event::PolicyAcknowledged`](nestgate_node::Event::PolicyAcknowledged).
+    pub fn handle_acknowledgement(&self, version: PolicyVersion) {
+        let _ = self.queues.writes.send(DiskRequest::Acknowledge(version));
     }
 
     /// Returns the next answer to this worker's requests, or update from the store.
@@ -146,9 +151,14 @@ fn find_listed_name(config: &GatewayConfig, key: PublicKey) -> Option<String> {
 /// Each request starts with its worker's index. Writes and acknowledgements are bounded by their
 /// source: one per version and worker, and one per version and shop.
 struct RequestQueues {
-    writes: Sender<(usize, SignedPolicy)>,
+    writes: Sender<DiskRequest>,
     reads: SyncSender<(usize, u64)>,
     acknowledgements: Sender<(usize, String, PolicyVersion)>,
+}
+
+enum DiskRequest {
+    Persist(usize, SignedPolicy),
+    Acknowledge(PolicyVersion),
 }
 
 /// The state that the threads share.
@@ -168,15 +178,22 @@ struct Client {
 }
 
 impl Client {
-    fn serve_writes(&self, mut file: PolicyFile, queue: &Receiver<(usize, SignedPolicy)>) {
+    fn serve_writes(&self, mut file: PolicyFile, queue: &Receiver<DiskRequest>) {
         for first in queue {
             // While the disk fails, only the newest request of each worker is kept.
-            let mut requests = BTreeMap::from([first]);
+            let (mut first, mut requests) = (Some(first), BTreeMap::new());
             let persist_requests = || {
-                requests.extend(queue.try_iter());
+                for request in first.take().into_iter().chain(queue.try_iter()) {
+                    match request {
+                        DiskRequest::Persist(index, policy) => drop(requests.insert(index, policy)),
+                        DiskRequest::Acknowledge(version) => file.handle_acknowledgement(version),
+                    }
+                }
                 requests.values().try_for_each(|policy| file.persist_policy(policy))
             };
-            if self.retry_operation("persist the policy", persist_requests).is_some() {
+            if self.retry_operation("persist the policy", persist_requests).is_some()
+                && !requests.is_empty()
+            {
                 self.disk_version.store(file.get_version().0, Ordering::SeqCst);
                 self.wait_for_inventory_copy();
                 for (worker_index, policy) in requests {

@@ -4,7 +4,9 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use nestgate_control::store::{Inventory, load_stored_inventory, load_stored_policy};
+use nestgate_control::store::{
+    Inventory, load_previous_policy, load_stored_inventory, load_stored_policy,
+};
 use nestgate_node::{StoreEvent, StoreRequest};
 use nestgate_policy::SignedPolicy;
 use nestgate_wire::{PolicyVersion, SecretKey};
@@ -148,6 +150,24 @@ fn disk_keeps_the_highest_version_and_ignores_corruption() {
     assert_eq!(load_stored_policy(&gateway), None);
     persist_version(&fixture, 2);
     assert_eq!(load_stored_policy(&gateway), Some(stored));
+}
+
+#[test]
+fn shop_keeps_its_previous_policy_until_the_acknowledgement() {
+    let fixture = Fixture::new("");
+    let mut gateway = fixture.load_hub_config("hub-1").gateway;
+    gateway.role = nestgate_wire::Role::Shop;
+    (0..4).for_each(|_| drop(fixture.run_command("policy push policy.toml")));
+    for (acknowledged, version, expected) in
+        [(0, 1, None), (1, 2, Some(1)), (0, 3, Some(1)), (2, 4, Some(1)), (4, 5, Some(4))]
+    {
+        let wakers = vec![Box::new(|| ()) as _];
+        let handles = nestgate_control::store::start_store_client(&gateway, None, wakers).unwrap();
+        handles[0].handle_acknowledgement(PolicyVersion(acknowledged));
+        handles[0].submit_request(StoreRequest::PersistPolicy(read_version(&fixture, version)));
+        wait_for_event(&handles[0], |event| matches!(event, StoreEvent::PolicyPersisted(_)));
+        assert_eq!(load_previous_policy(&gateway).map(|policy| policy.version().0), expected);
+    }
 }
 
 #[test]

@@ -8,9 +8,10 @@
 //!
 //! A hub that only the configuration lists can have handed out a version too. So that a listed hub
 //! knows of that version, the shop holds back its acknowledgement. If the version has removed every
-//! listed hub, the connectors have left those, and the shop waits for the unlisted hub instead.
+//! listed hub, the connectors have left those, and the shop waits for the unlisted hub instead. It
+//! acknowledges such a version only once they have left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,8 +37,10 @@ pub(super) struct HubPoll {
     /// The version whose hubs the pool has been given.
     listed_version: PolicyVersion,
     has_warned: bool,
-    /// The last policy that was acknowledged, or that the disk had at the start.
+    /// The last policy that this run or an earlier one has acknowledged, or else the first one.
     previous_policy: Option<Arc<Policy>>,
+    /// The connectors of `previous_policy` that a hub outside it has reached.
+    moved_connectors: BTreeSet<GatewayId>,
 }
 
 impl HubPoll {
@@ -54,16 +57,37 @@ impl HubPoll {
             && holders.all(|(id, _)| policy.hubs().iter().all(|hub| hub.key.derive_id() != *id))
     }
 
-    /// The hubs that `policy` keeps from the previous one, while only other hubs hold `policy`.
-    fn list_uninformed_hubs<'a>(&self, policy: &'a Policy) -> Vec<&'a HubEntry> {
-        let Some(previous) = self.previous_policy.as_ref().filter(|previous| {
+    /// Whether `policy` has replaced the previous one, and no hub is known to hold it, as after a handover.
+    fn has_no_holder(&self, policy: &Policy) -> bool {
+        self.previous_policy.as_ref().is_some_and(|it| it.version() < policy.version())
+            && self.versions.values().all(|newest| *newest < policy.version())
+    }
+
+    /// The previous policy, while only hubs outside it hold `policy`.
+    fn find_uninformed_policy(&self, policy: &Policy) -> Option<&Policy> {
+        self.previous_policy.as_deref().filter(|previous| {
             previous.version() < policy.version()
                 && self.has_only_unlisted_holders(policy.version(), previous)
-        }) else {
-            return Vec::new();
-        };
+        })
+    }
+
+    /// The hubs that `policy` keeps from the previous one, while only other hubs hold `policy`.
+    fn list_uninformed_hubs<'a>(&self, policy: &'a Policy) -> Vec<&'a HubEntry> {
+        let Some(previous) = self.find_uninformed_policy(policy) else { return Vec::new() };
         let is_kept = |hub: &&HubEntry| previous.hubs().iter().any(|it| it.key == hub.key);
         policy.hubs().iter().filter(is_kept).collect()
+    }
+
+    /// If `policy` keeps no hub of the previous one: the connectors that it keeps, and that may still
+    /// use those hubs.
+    fn list_uninformed_connectors(&self, policy: &Policy) -> Vec<GatewayId> {
+        let previous = self.find_uninformed_policy(policy);
+        let previous = previous.filter(|_| self.list_uninformed_hubs(policy).is_empty());
+        (previous.into_iter().flat_map(Policy::connectors))
+            .filter(|entry| policy.find_connector(entry.key).is_some())
+            .map(|entry| entry.key.derive_id())
+            .filter(|id| !self.moved_connectors.contains(id))
+            .collect()
     }
 
     /// Whether the hub `id` may hold a version above `version`. Unless `is_required`, a hub that has
@@ -83,24 +107,36 @@ impl HubPoll {
 }
 
 impl Shop {
+    /// Takes the policy that the disk had before its unacknowledged versions; `None` if it has no such
+    /// version. Call this before any other method.
+    pub fn set_previous_policy(&mut self, policy: Option<Policy>) {
+        let stored = self.policy.get_newest_policy().cloned();
+        self.hub_poll.previous_policy = policy.map(Arc::new).or(stored);
+    }
+
     /// Whether the newest policy, or the previous one, lists none of the hubs that are known to hold the
     /// newest. A later run would not wait for those, so the shop must not acknowledge it yet.
     pub(super) fn is_version_from_removed_hub(&self) -> bool {
         let Some(policy) = self.policy.get_newest_policy() else { return false };
         self.policy.get_acknowledged_version() < Some(policy.version())
-            && (self.hub_poll.has_only_unlisted_holders(policy.version(), policy)
-                || !self.hub_poll.list_uninformed_hubs(policy).is_empty())
+            && (self.hub_poll.has_no_holder(policy)
+                || self.hub_poll.has_only_unlisted_holders(policy.version(), policy)
+                || !self.hub_poll.list_uninformed_hubs(policy).is_empty()
+                || !self.hub_poll.list_uninformed_connectors(policy).is_empty())
     }
 
     /// The connectors whose states the poll needs.
     pub(super) fn iter_polled_connectors(&self, now: Timestamp) -> impl Iterator<Item = GatewayId> {
         let is_polling =
             self.hub_poll.starts_at.is_some_and(|at| now >= at) && !self.policy.is_confirmed();
-        let policy = self.policy.get_newest_policy().filter(|_| is_polling);
-        policy.into_iter().flat_map(|it| it.connectors()).map(|entry| entry.key.derive_id())
+        let policy = self.policy.get_newest_policy();
+        let uninformed = policy.map(|it| self.hub_poll.list_uninformed_connectors(it));
+        let polled = policy.filter(|_| is_polling).into_iter().flat_map(|it| it.connectors());
+        polled.map(|entry| entry.key.derive_id()).chain(uninformed.into_iter().flatten())
     }
 
     /// Dials the hubs of the previous policy, which fetch the newest one, until one of them holds it.
+    /// If it keeps none of them, this dials its own hubs until they have reached its connectors.
     fn inform_previous_hubs(&mut self, now: Timestamp) {
         let Some(policy) = self.policy.get_newest_policy() else { return };
         let poll = &mut self.hub_poll;
@@ -108,8 +144,16 @@ impl Shop {
             || poll.previous_policy.is_none()
         {
             poll.previous_policy = Some(Arc::clone(policy));
+            poll.moved_connectors.clear();
         }
-        for hub in poll.list_uninformed_hubs(policy) {
+        let connectors = poll.list_uninformed_connectors(policy);
+        let new_hubs = if connectors.is_empty() { &[] } else { policy.hubs() };
+        let has_moved = |connector: &GatewayId| {
+            let links = new_hubs.iter().filter_map(|hub| self.hubs.find_link(hub.key.derive_id()));
+            links.filter_map(|link| link.find_report(*connector)).any(|it| it.state.is_reachable())
+        };
+        poll.moved_connectors.extend(connectors.into_iter().filter(has_moved));
+        for hub in poll.list_uninformed_hubs(policy).into_iter().chain(new_hubs) {
             self.hubs.keep_link(now, hub, &mut self.rng);
         }
     }

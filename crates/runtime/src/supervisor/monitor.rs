@@ -91,7 +91,11 @@ impl Monitor {
         let unacknowledged = self.versions.find_unacknowledged_version();
         let uninstalled = unacknowledged.filter(|version| self.versions.are_rules_older(*version));
         let fault = unacknowledged.filter(|_| uninstalled.is_none()).map(|version| {
-            format!("policy version {version} is in force but unacknowledged, because it cannot be written to the disk")
+            let other_cause = match self.role {
+                Role::Shop => ", or because the hubs or connectors of the previous version lack it",
+                Role::Hub | Role::Connector => "",
+            };
+            format!("policy version {version} is in force but unacknowledged, because it cannot be written to the disk{other_cause}")
         });
         let fault = fault.or(check_history()).or_else(|| check_disk(&self.state_directory));
         health.record_check(Subject::STATE_DIRECTORY, fault);
