@@ -44,6 +44,7 @@ use self::calls::CallTable;
 pub(crate) use self::drain::Drain;
 pub use self::drain::DrainGroup;
 pub use self::handover::{EdgeState, HandoverError};
+use self::held_packets::HeldPackets;
 pub(crate) use self::interface::EdgeRole;
 use self::moved_flows::MovedFlows;
 pub(crate) use self::peer::Peer;
@@ -187,7 +188,7 @@ impl<State> SessionTable<State> {
             selector: PathSelector::default(),
             rules: Default::default(),
             needs_routes: true,
-            held_packets: Default::default(),
+            held_packets: std::array::from_fn(|_| HeldPackets::new(now)),
             openings_limited_until: Timestamp::ZERO,
             handles: FxHashMap::default(),
         });

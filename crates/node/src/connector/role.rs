@@ -34,9 +34,7 @@ impl EdgeRole for Connector {
         }
         Ok(self.sessions.find_index(id).unwrap_or_else(|| {
             self.maintenance_at = now;
-            let index = insert_session(now, &mut self.sessions, record);
-            self.sessions.peers[index].hold_first_packets(now);
-            index
+            insert_session(now, &mut self.sessions, record)
         }))
     }
 

@@ -20,19 +20,24 @@ pub(super) struct HeldPacket {
 #[derive(Default)]
 pub(super) struct HeldPackets {
     packets: Vec<HeldPacket>,
-    /// `Timestamp::MAX` while the class has a path, and zero before its first.
+    /// `Timestamp::MAX` while the class has a path.
     expires_at: Timestamp,
 }
 
 impl HeldPackets {
-    /// A queue that holds packets until the first path, too.
-    pub(super) fn for_invitation(now: Timestamp) -> Self {
+    /// The queue of a session that is created or imported at `now`, and has no path yet.
+    pub(super) fn new(now: Timestamp) -> Self {
         Self { packets: Vec::new(), expires_at: now + HOLD_TIME }
+    }
+
+    /// Whether the outage is still short enough for packets to wait.
+    pub(super) fn is_holding(&self, now: Timestamp) -> bool {
+        now < self.expires_at
     }
 
     /// Returns whether the packet is held.
     pub(super) fn hold_packet(&mut self, now: Timestamp, flow_hash: u64, bytes: &[u8]) -> bool {
-        let is_held = now < self.expires_at && self.packets.len() < MAX_PACKET_COUNT;
+        let is_held = self.is_holding(now) && self.packets.len() < MAX_PACKET_COUNT;
         self.packets.extend(is_held.then(|| HeldPacket { flow_hash, bytes: bytes.to_vec() }));
         is_held
     }
@@ -72,8 +77,8 @@ mod tests {
     /// Offers 100 packets 10 ms into an outage. Returns how many are held, expire and are sent.
     fn run_outage(length_ms: u64, is_denied: bool) -> [usize; 3] {
         let make_time = |millis| Timestamp::ZERO + Duration::from_millis(millis);
-        let mut queue = HeldPackets::default();
-        assert!(!queue.hold_packet(make_time(0), 0, &[]), "held before the first path");
+        let mut queue = HeldPackets::new(make_time(0));
+        assert!(!queue.hold_packet(make_time(2000), 0, &[]), "held for 2 s without a first path");
         queue.release_packets();
         queue.record_outage(make_time(0), is_denied);
         let held_count = (0..100).filter(|_| queue.hold_packet(make_time(10), 0, &[])).count();

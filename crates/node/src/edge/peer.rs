@@ -101,11 +101,6 @@ impl<State> Peer<State> {
         self.update_held_packets(now);
     }
 
-    /// Lets a new session hold routed packets while its shop follows the invitation.
-    pub(crate) fn hold_first_packets(&mut self, now: Timestamp) {
-        self.held_packets = std::array::from_fn(|_| HeldPackets::for_invitation(now));
-    }
-
     fn update_held_packets(&mut self, now: Timestamp) {
         // A connector learns of the uplinks with the first signal.
         let has_uplinks = self.uplinks.iter().any(Option::is_some);

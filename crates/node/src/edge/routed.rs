@@ -280,6 +280,11 @@ impl<State> SessionTable<State> {
         if result.is_err() && !realtime && queue.hold_packet(now, flow_hash, packet) {
             return Ok(());
         }
+        // The queue is full. TCP repairs a drop, whereas an error would abort its `connect`.
+        if result.is_err() && routed.key.protocol == Protocol::TCP && queue.is_holding(now) {
+            self.counters[class as usize].routed_packets_dropped += 1;
+            return Ok(());
+        }
         Ok(result?)
     }
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use etherparse::{Icmpv4Type, IpNumber, Ipv4Header, PacketBuilder, icmpv4};
-use nestgate_node::{PacketHeaders, StoreEvent};
-use nestgate_policy::{SignedPolicy, SigningKey};
-use nestgate_wire::{PolicyVersion, Transport};
+use nestgate_node::{PacketHeaders, Refusal, StoreEvent};
+use nestgate_policy::{SignedPolicy, SigningKey, UplinkConfig};
+use nestgate_wire::{LinkKind, PolicyVersion, Transport};
 
 use crate::network::{CONNECTORS, Network, SHOP};
 
@@ -95,6 +95,27 @@ fn held_packet_is_delivered_after_a_short_outage_and_refused_in_a_long_one() {
             assert_eq!((network.routed_packets, network.undelivered_packets), expected);
         }
     }
+}
+
+/// The queue holds 64 packets. An error for a further SYN would abort its `connect`.
+#[test]
+fn no_syn_is_refused_before_the_first_path_after_a_handover() {
+    let mut network = Network::new();
+    let state = network.get_edge(SHOP).export_state().unwrap();
+    network.restart_shop(vec![UplinkConfig::new("wan", LinkKind::Fiber)]);
+    let now = network.now;
+    network.get_edge(SHOP).import_state(now, state).unwrap();
+    network.get_gateway(SHOP).advance(now);
+    for port in 4000..4070 {
+        let mut syn = Vec::new();
+        let builder = PacketBuilder::ipv4(DEVICE, SERVER, 64).tcp(port, 8583, 0, 1000).syn();
+        builder.write(&mut syn, &[]).unwrap();
+        assert_eq!(network.get_edge(SHOP).send_ip_packet(now, &syn), Ok(()), "port {port}");
+    }
+    let datagram = build_datagram((DEVICE, 4000), (SERVER, 53));
+    assert_eq!(network.get_edge(SHOP).send_ip_packet(now, &datagram), Err(Refusal::NoPath));
+    network.run_for(3.0);
+    assert_eq!((network.routed_packets.len(), network.undelivered_packets), (64, Vec::new()));
 }
 
 /// An outage is noticed only after some time, and the packets of that time leave or stay queued.
