@@ -60,6 +60,7 @@ build_topology(
     has_etcd=False,
     has_lte=False,
     has_delay=False,
+    min_preferred_connectors=2,
 )
 atexit.register(lambda: [kill_gateway(gateway) for gateway in PROCESS_IDS])
 launch_cluster()

@@ -57,6 +57,7 @@ build_topology(
     has_etcd=False,
     has_lte=False,
     has_delay=False,
+    min_preferred_connectors=2,
 )
 for connector in "connector-1", "connector-2":
     edit_config(connector, "drain_timeout_s = 30", "drain_timeout_s = 1")

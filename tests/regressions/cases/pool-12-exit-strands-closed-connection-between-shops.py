@@ -73,7 +73,13 @@ def measure_end(port, is_restarted):
 
 
 build_topology(
-    shop_count=12, hub_count=2, connector_count=2, has_etcd=False, has_lte=False, has_delay=False
+    shop_count=12,
+    hub_count=2,
+    connector_count=2,
+    has_etcd=False,
+    has_lte=False,
+    has_delay=False,
+    min_preferred_connectors=2,
 )
 with Path(RUN_DIRECTORY, "d/policy.toml").open("a") as file:
     file.write(ACCESS_RULE)

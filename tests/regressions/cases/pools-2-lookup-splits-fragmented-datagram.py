@@ -52,7 +52,13 @@ def send_datagrams(node, port, length):
 
 
 build_topology(
-    shop_count=9, hub_count=2, connector_count=2, has_etcd=False, has_lte=False, connector_workers=1
+    shop_count=9,
+    hub_count=2,
+    connector_count=2,
+    has_etcd=False,
+    has_lte=False,
+    connector_workers=1,
+    min_preferred_connectors=2,
 )
 with Path(f"{RUN_DIRECTORY}/d/policy.toml").open("a") as policy:
     policy.write(ACCESS_RULE)

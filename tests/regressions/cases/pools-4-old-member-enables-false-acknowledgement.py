@@ -55,7 +55,13 @@ def count_received_bytes(connection):
 
 
 build_topology(
-    shop_count=10, hub_count=2, connector_count=3, has_etcd=False, has_lte=False, has_delay=False
+    shop_count=10,
+    hub_count=2,
+    connector_count=3,
+    has_etcd=False,
+    has_lte=False,
+    has_delay=False,
+    min_preferred_connectors=2,
 )
 with Path(f"{RUN_DIRECTORY}/d/policy.toml").open("a") as policy:
     policy.write(ACCESS_RULE)

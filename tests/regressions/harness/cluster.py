@@ -6,13 +6,18 @@ lan-N - shop-N - net - connector-N - rt - app
 """
 
 import atexit
+import base64
 import contextlib
+import csv
+import hashlib
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 from harness.case import BINARY, RUN_DIRECTORY, kill_children, wait_until
@@ -76,6 +81,22 @@ def connect_data_centre():
     route_to_connectors(CONNECTOR_NUMBERS)
 
 
+def derive_gateway_id(public_key):
+    return hashlib.sha256(b"nestgate id v1" + base64.b64decode(public_key)[:32]).digest()[:4]
+
+
+def count_preferred_connectors():
+    """Counts the connectors that come first in some shop's order, as `compute_rank` gives it."""
+    policy = tomllib.loads(Path(RUN_DIRECTORY, "d/policy.toml").read_text())
+    connectors = [derive_gateway_id(entry["key"]) for entry in policy["connector"]]
+
+    def select_connector(shop):
+        return max(connectors, key=lambda connector: hashlib.sha256(shop + connector).digest())
+
+    shops = csv.DictReader(Path(RUN_DIRECTORY, "d/shops.csv").read_text().splitlines())
+    return len({select_connector(derive_gateway_id(shop["key"])) for shop in shops})
+
+
 def build_topology(
     shop_count=3,
     hub_count=3,
@@ -85,8 +106,12 @@ def build_topology(
     has_lte=True,
     has_delay=True,
     connector_workers=2,
+    min_preferred_connectors=1,
 ):
-    """Creates the nodes and the deployment's files, and starts the store."""
+    """Creates the nodes and the deployment's files, and starts the store.
+
+    The keys are random, and are drawn until the shops prefer `min_preferred_connectors` connectors.
+    """
     SHOP_NUMBERS[:] = range(1, shop_count + 1)
     HUB_NUMBERS[:] = range(1, hub_count + 1)
     CONNECTOR_NUMBERS[:] = range(1, connector_count + 1)
@@ -109,7 +134,11 @@ def build_topology(
     for address in (f"172.20.{number}.1" for number in HUB_NUMBERS):
         options += [f"--hub {address}:7000 --private-ip {address}"]
         options += [f"--etcd {address}:2379"] * has_etcd
-    run_shell("net", f"'{BINARY}' init d {' '.join(options)} 2>&1")
+    init_command = f"'{BINARY}' init d {' '.join(options)} 2>&1"
+    run_shell("net", init_command)
+    while min_preferred_connectors > 1 and count_preferred_connectors() < min_preferred_connectors:
+        shutil.rmtree(Path(RUN_DIRECTORY, "d"))
+        run_shell("net", init_command)
     for gateway in list_gateways():
         workers = f"workers = {connector_workers}\n" if gateway.startswith("connector") else ""
         flow_log = f'flow_log = "{RUN_DIRECTORY}/{gateway}.flow"\n'
