@@ -1,6 +1,6 @@
 # The lab did not say why etcd had not started
 
-Found in the project's own runs; it has no script.
+Found in the project's own runs. The case is `lab-1`.
 
 ## Symptom
 
@@ -16,4 +16,4 @@ The wait ends at a member's exit, and quotes its log.
 
 ## Tests
 
-None. It was run by hand, without etcd on the `PATH`.
+`lab-1`, with an `etcd` that exits.

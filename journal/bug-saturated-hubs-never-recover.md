@@ -62,5 +62,6 @@ Shops of earlier releases ignore the notice.
 
 ## Tests
 
-`storm-1`, `storm-2`, `scenarios/overload/saturated-hubs.toml` and
+`storm-1`, `storm-2`, `scenarios/overload/saturated-hubs.toml`,
+`saturation_notice_limits_a_shop_whose_bulk_the_hub_has_not_read` and
 `long_urgent_iterations_leave_elastic_input_an_eighth_of_the_time`.

@@ -21,4 +21,4 @@ as soon as that one fails.
 
 ## Tests
 
-`console-2`, `console-21`. The lead has no test.
+`console-2`, `console-21`, `exchange_uses_another_hub_if_the_previous_relay_fails`.

@@ -18,3 +18,25 @@ An independent check listed tests that had been loosened after they failed on a 
 | `lossy-hub-in-upgrade` | Its seed and RTT had changed. | Both versions run; the first is `lossy-hub-in-upgrade-wide-rtt`. |
 
 All but `differential.rs` passed in its strict form without a change of the gateways.
+
+## A second check
+
+| test | what it had become | what it checks now |
+| --- | --- | --- |
+| `drill-1` | It accepted a refusal, and did not check any rehearsal's effect. | A refusal changes nothing, and the documented rehearsal revokes the shop and pushes version 42. |
+| `trust-4`, `inventory-2`, `console-11` | Waits of 10 to 24 s replaced limits of 2 to 8 s. | The earlier limits. Each poll syncs a file and counts as at most 0.2 s, so a stall of the host or its disk fails no run. |
+| `operator-3` | Nothing sent a JSON request with a hub's certificate and no login. | Each of its requests, and a read, is refused without the login. |
+| `idle_flows_that_all_fill_lose_only_their_owners_excess` | It opened as many flows as were admitted, instead of 1,000. | At least 373 are admitted. That fewer fit is a cost of the memory limit in an outage. |
+
+Eight fixes had no test. Each of these fails with its fix undone:
+
+| fix | test |
+| --- | --- |
+| A clock step makes no member's data a copy. | `identity_file_with_an_earlier_creation_time_than_the_link_is_original` |
+| A member stays through a stall of the whole cluster. | `stalled_member_stays_while_no_member_can_write` |
+| A new cluster gets no saved state. | `new_cluster_gets_no_saved_state_of_the_previous_one` |
+| A rejected inventory is logged once. | `rejected_inventory_is_logged_once` |
+| A call between shops stays in order while it has two flows. | `overtaken_datagram_is_not_passed_to_another_shop` |
+| A diagnosis survives its relay. | `exchange_uses_another_hub_if_the_previous_relay_fails` |
+| A saturation notice carries the limits. | `saturation_notice_limits_a_shop_whose_bulk_the_hub_has_not_read` |
+| The lab reports etcd's exit. | `lab-1` |

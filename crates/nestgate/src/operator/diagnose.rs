@@ -239,3 +239,45 @@ impl Relay for HubRelay<'_> {
         Ok(Vec::new())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader};
+    use std::net::TcpListener;
+
+    use nestgate_wire::SecretKey;
+
+    use super::*;
+    use crate::status::sampler::Target;
+
+    /// Starts a status port that answers every request with `status` and the JSON `body`.
+    fn start_hub_stub(status: u16, body: &'static str) -> HubAddress {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                let length = body.len();
+                _ = write!(stream, "HTTP/1.1 {status} \r\ncontent-length: {length}\r\n\r\n{body}");
+            }
+        });
+        address.into()
+    }
+
+    /// An error in the first exchange of an operation would end the command.
+    #[test]
+    fn exchange_uses_another_hub_if_the_previous_relay_fails() {
+        let key = SecretKey::from_seed([1; 32]).derive_public_key();
+        let shop = ShopRecord { name: "shop".into(), key, group: "all".into(), prefixes: vec![] };
+        let request = DiagnosticMessage { exchange_id: 1, is_last: true, bytes: vec![1] };
+        // `null` says that the hub does not reach the shop.
+        for previous in [start_hub_stub(503, ""), start_hub_stub(200, "null")] {
+            let other = start_hub_stub(200, "[[7]]");
+            let targets = [previous.clone(), other.clone()].map(Target::Remote).into();
+            let sampler = Sampler { targets, ..Sampler::default() };
+            let mut relay = HubRelay { sampler: &sampler, shop: &shop, hub: Some(previous) };
+            assert_eq!(relay.exchange_messages(&request).unwrap(), [[7]]);
+            assert_eq!(relay.hub, Some(other));
+        }
+    }
+}

@@ -271,6 +271,26 @@ fn cluster_restarts_after_every_member_is_killed() {
 }
 
 #[test]
+fn new_cluster_gets_no_saved_state_of_the_previous_one() {
+    let (fixture, members) = start_cluster(3);
+    wait_until("member 1 has the push", || {
+        run_etcdctl(&fixture, "hub-1", "put /nestgate/acknowledgements/other 1").is_ok()
+    });
+    drop(members);
+    // Without a quorum, the member keeps the state that it has saved.
+    let member = EtcdMember::load(&fixture.get_path("etcd/member-1")).unwrap();
+    member.prepare_start(StartOptions::default()).unwrap();
+    assert!(fixture.get_path("etcd/member-1/data/salvaged").exists());
+    let expected = count_promotions(&fixture) + 3;
+    let _members = [1, 2, 3].map(|number| {
+        fs::remove_dir_all(fixture.get_path(&format!("etcd/member-{number}/data/etcd"))).unwrap();
+        fixture.start_process(&format!("store run etcd/member-{number} --new-cluster"))
+    });
+    wait_until("every member votes", || count_promotions(&fixture) == expected);
+    assert!(!fixture.read_file("processes.log").contains("the other members have lost"));
+}
+
+#[test]
 fn restored_cluster_serves_nothing_until_the_next_push() {
     let (fixture, members) = start_cluster(1);
     fixture.run_command("store backup etcd/member-1 snapshot.db");

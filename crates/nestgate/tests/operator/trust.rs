@@ -65,6 +65,17 @@ fn forged_unsigned_replayed_and_corrupt_inventories_change_no_shop() {
 }
 
 #[test]
+fn rejected_inventory_is_logged_once() {
+    let fixture = Fixture::new("");
+    fixture.write_file(INVENTORY_FILE, read_bytes(&Fixture::new(""), INVENTORY_FILE));
+    // A push reads the inventory several times.
+    let output = fixture.build_command("policy push policy.toml").output().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{log}");
+    assert_eq!(log.matches("the store's inventory is invalid").count(), 1, "{log}");
+}
+
+#[test]
 fn inventory_commands_need_the_signing_key() {
     let fixture = Fixture::new("");
     fixture.write_file("policy.key", fixture.read_file("hub-1/gateway.key"));

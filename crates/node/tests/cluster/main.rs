@@ -11,6 +11,7 @@ mod network;
 mod removed_hub;
 mod reopening;
 mod routed;
+mod saturation;
 mod staged;
 mod test_load;
 mod tracked_flows;

@@ -589,3 +589,6 @@ fn write_datagram(
     }
     DatagramOutcome::Lost
 }
+
+#[cfg(test)]
+mod tests;

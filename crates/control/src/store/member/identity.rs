@@ -119,6 +119,23 @@ mod tests {
 
     use super::*;
 
+    /// After a clock step back, a start writes an identity file that seems older than the link.
+    #[test]
+    fn identity_file_with_an_earlier_creation_time_than_the_link_is_original() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().to_owned();
+        let member = EtcdMember { directory: path, index: 0, addresses: Vec::new() };
+        let earlier_identity = directory.path().join("identity");
+        member.record_identity().unwrap();
+        fs::rename(member.get_identity_path(), &earlier_identity).unwrap();
+        fs::remove_file(member.get_link_path()).unwrap();
+        std::thread::sleep(5 * TIMESTAMP_TOLERANCE);
+        member.record_identity().unwrap();
+        fs::rename(earlier_identity, member.get_identity_path()).unwrap();
+        fs::create_dir(member.get_member_directory().join("wal")).unwrap();
+        assert!(member.is_data_original());
+    }
+
     #[test]
     fn copies_are_recognized_and_changes_of_attributes_are_not() {
         let cases = [

@@ -395,3 +395,6 @@ pub(super) fn list_members(peers: &EtcdBackend) -> anyhow::Result<Vec<Value>> {
     let mut response = peers.call_method("cluster/member/list", &json!({}))?;
     Ok(serde_json::from_value(response["members"].take())?)
 }
+
+#[cfg(test)]
+mod tests;

@@ -183,6 +183,7 @@ fn idle_flows_that_all_fill_lose_only_their_owners_excess() {
     table.set_budget(budget.clone());
     let bystander = open_stream(table, 2, Class::Bulk).unwrap();
     let ids: Vec<_> = std::iter::from_fn(|| open_stream(table, 1, Class::Bulk).ok()).collect();
+    assert!(ids.len() >= 373, "only {} idle flows are admitted", ids.len());
     [bystander].iter().chain(&ids).for_each(|&id| fill_stream(table, id));
     table.run_maintenance(Timestamp::ZERO);
     assert!((17 << 20..=20 << 20).contains(&budget.get_usage().memory), "{:?}", budget.get_usage());
