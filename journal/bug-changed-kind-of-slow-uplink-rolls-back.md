@@ -1,6 +1,6 @@
-# Changing a slow uplink's kind rolls back a staged push
+# Changing a slow uplink's kind rolled back a staged push
 
-Script: `review-8`. This bug is open. It is a regression of the fix for `console-24`, which promoted a bad candidate.
+Script: `review-8`. It was a regression of the fix for `console-24`, which promoted a bad candidate.
 
 ## Found by
 
@@ -13,12 +13,13 @@ refuse.
 
 ## Cause
 
-`can_carry_flow` finds paths by their present kind, and assumes that a kind without a path carries the flow.
+`can_carry_flow` found paths by their present kind, and assumed that a kind without a path carries the flow. So the stable
+text's LTE counted as an untested uplink.
 
-## Next step
+## Fix
 
-No fix was tried. Judge each path by its kind under each version.
+Each text judges a path under the kind that it gives that path's uplink.
 
 ## Tests
 
-The case, which is expected to fail.
+The case, and `new_kind_of_an_uplink_that_is_too_slow_for_a_call_is_no_denial`.

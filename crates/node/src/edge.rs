@@ -41,6 +41,7 @@ use slab::Slab;
 
 pub use self::api::Edge;
 use self::calls::CallTable;
+pub(crate) use self::candidate::LinkKinds;
 pub(crate) use self::drain::Drain;
 pub use self::drain::DrainGroup;
 pub use self::handover::{EdgeState, HandoverError};
@@ -94,13 +95,16 @@ pub(crate) struct SessionTable<State> {
     pub(crate) refusals: RefusalLog,
     side: Side,
     name: String,
+    key: PublicKey,
+    /// Whether this is a connector whose `key` the policy lacks. It then carries no flow.
+    is_unlisted: bool,
     credentials: Arc<Credentials>,
     /// A shop's is already selected for that shop.
     policy: Option<Arc<Policy>>,
     /// The peers with traffic that the candidate of `policy` stops. Each has had a session under it.
     denied_peers: FxHashSet<GatewayId>,
     /// The kinds of a shop's uplinks under that candidate and under its stable text. A connector has none.
-    pub(crate) staged_link_kinds: [Vec<nestgate_wire::LinkKind>; 2],
+    pub(crate) staged_link_kinds: [LinkKinds; 2],
     /// The paths that were down when `policy` replaced a version. A later failure is not the candidate's.
     paths_down_at_push: [bool; nestgate_wire::MAX_PATHS],
     indexes: FxHashMap<GatewayId, usize>,
@@ -136,6 +140,8 @@ impl<State> SessionTable<State> {
             refusals: RefusalLog::default(),
             side,
             name: name.to_owned(),
+            key: key.derive_public_key(),
+            is_unlisted: false,
             credentials: Arc::new(Credentials::new(side, key)),
             policy: None,
             denied_peers: FxHashSet::default(),
@@ -288,6 +294,8 @@ impl<State> SessionTable<State> {
         if self.policy.as_ref().is_some_and(|current| current.version() != policy.version()) {
             self.reset_candidate_checks();
         }
+        self.is_unlisted =
+            self.side == Side::Connector && policy.find_connector(self.key).is_none();
         self.policy = Some(policy);
         for index in self.list_indexes() {
             self.apply_policy(now, index);
@@ -300,7 +308,8 @@ impl<State> SessionTable<State> {
         let peer = &mut self.peers[index];
         peer.rules = make_path_rules(&policy, &peer.shop.group, &peer.uplinks);
         for summary in peer.session.flows.iter_summaries().collect::<Vec<_>>() {
-            let profile = self.authorize_open_flow(now, index, &summary);
+            let profile =
+                self.authorize_open_flow(now, index, &summary).filter(|_| !self.is_unlisted);
             let profile = profile.ok_or_else(|| self.select_denial_reason(index, &summary));
             let flows = &mut self.peers[index].session.flows;
             match profile {

@@ -8,21 +8,29 @@ use super::SessionTable;
 use crate::authorization::FlowKey;
 use crate::budget_exemption::is_exempt;
 
+/// The kinds of a shop's uplinks under one text of the policy.
+#[derive(Default)]
+pub(crate) struct LinkKinds {
+    pub(crate) all: Vec<LinkKind>,
+    /// The kind of each path whose uplink that text has.
+    pub(crate) by_path: [Option<LinkKind>; MAX_PATHS],
+}
+
 impl<State> SessionTable<State> {
     /// Records it if only the stable text carries the flow with `key` in the session at `index`.
     pub(super) fn check_candidate(&mut self, index: usize, key: &FlowKey, is_local: bool) {
         let Some(candidate) = self.select_policy(self.get_shop_id(index)) else { return };
         let Some(stable) = candidate.get_stable() else { return };
         let peer = &self.peers[index];
-        let is_carried = |policy: &Policy, kinds: &[LinkKind]| {
+        let is_carried = |policy: &Policy, kinds: &LinkKinds| {
             let decision =
                 key.decide(policy, &peer.shop, self.roster.as_deref(), self.is_from_shop(is_local));
             decision.is_some_and(|decision| {
                 let is_usable = |&kind| {
                     policy.get_link_preference(&peer.shop.group, decision.class, kind).is_some()
-                        && self.can_carry_flow(index, kind, key, &decision)
+                        && self.can_carry_flow(index, kinds, kind, key, &decision)
                 };
-                kinds.is_empty() || kinds.iter().any(is_usable)
+                kinds.all.is_empty() || kinds.all.iter().any(is_usable)
             })
         };
         let [candidate_kinds, stable_kinds] = &self.staged_link_kinds;
@@ -31,11 +39,12 @@ impl<State> SessionTable<State> {
         }
     }
 
-    /// Whether an uplink of `kind` can carry the flow, given its state, its delay and its budget. A
-    /// kind that the shop does not use now, or has not tested yet, is assumed to.
+    /// Whether an uplink that has `kind` in `kinds` can carry the flow, given its state, its delay and
+    /// its budget. A kind that the shop does not use now, or has not tested yet, is assumed to.
     fn can_carry_flow(
         &self,
         index: usize,
+        kinds: &LinkKinds,
         kind: LinkKind,
         key: &FlowKey,
         decision: &Decision,
@@ -46,11 +55,11 @@ impl<State> SessionTable<State> {
         let results = peer.uplinks.iter().zip(&signals).enumerate();
         let mut results = results
             .filter_map(|(path, (uplink, signal))| {
-                let uplink = uplink.filter(|uplink| uplink.kind == kind)?;
+                let uplink = uplink.filter(|it| kinds.by_path[path].unwrap_or(it.kind) == kind)?;
                 let is_shed = decision.class > uplink.lowest_class && !is_exempt(key);
                 let is_down = !signal.is_up()
                     && self.paths_down_at_push[path]
-                    && stable_kinds.contains(&kind);
+                    && (stable_kinds.all.contains(&kind) || stable_kinds.by_path[path].is_some());
                 let is_too_slow = decision.realtime
                     && signal.base_rtt > 0.0
                     && !is_realtime_capable(signal, &signals, peer.session.get_clock_credit());

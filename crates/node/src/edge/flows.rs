@@ -19,7 +19,7 @@ impl<State> SessionTable<State> {
         index: usize,
         opening: FlowOpening,
     ) -> Result<FlowHandle, Refusal> {
-        if self.is_refused_by_drain(now, &opening) {
+        if self.is_unlisted || self.is_refused_by_drain(now, &opening) {
             return Err(Refusal::Draining);
         }
         let (key, profile) =
@@ -64,12 +64,15 @@ impl<State> SessionTable<State> {
     }
 
     /// Why a new policy ends a flow of the session at `index`. A stream that has no answer yet is
-    /// opened again, because only its connector may have left its service.
+    /// opened again, because only its connector may have left its service. So is one that an
+    /// unlisted connector ends with `Shutdown`.
     pub(super) fn select_denial_reason(&self, index: usize, flow: &FlowSummary) -> ResetReason {
         let is_pending = self.peers[index].session.flows.get_pending_opening(flow.flow).is_some();
         let key = FlowKey::from_opening(&flow.opening);
         let is_allowed = || self.decide_flow(index, &key, true).is_some();
-        if is_pending && self.side == Side::Shop && is_allowed() {
+        if self.is_unlisted {
+            ResetReason::Shutdown
+        } else if is_pending && self.side == Side::Shop && is_allowed() {
             ResetReason::PeerLost
         } else {
             ResetReason::Denied
@@ -304,7 +307,7 @@ impl<State> SessionTable<State> {
         self.peers[index].session.flows.get_class(id)?;
         let now = self.peers[index].session.get_receive_time();
         let authorized = self.authorize_opening(now, index, &opening, false);
-        if self.is_refused_by_drain(now, &opening) {
+        if self.is_unlisted || self.is_refused_by_drain(now, &opening) {
             self.peers[index].session.flows.reset_flow(id, ResetReason::Shutdown);
             return None;
         }

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use nestgate_policy::{UplinkConfig, UplinkOverrides, validate_uplinks};
-use nestgate_wire::{LinkKind, MAX_PATHS, Timestamp};
+use nestgate_wire::{MAX_PATHS, Timestamp};
 
+use crate::edge::LinkKinds;
 use crate::{StoredUplinks, UplinkChange, UplinkSettings};
 
 /// The socket of a removed uplink stays open this long: the connector learns of the removal within
@@ -140,8 +141,13 @@ impl UplinkPlan {
     }
 
     /// The kinds of the uplinks that `overrides` would give the shop.
-    pub(super) fn list_link_kinds(&self, overrides: &UplinkOverrides) -> Vec<LinkKind> {
-        overrides.resolve_uplinks(&self.configured).iter().map(|uplink| uplink.kind).collect()
+    pub(super) fn list_link_kinds(&self, overrides: &UplinkOverrides) -> LinkKinds {
+        let uplinks = overrides.resolve_uplinks(&self.configured);
+        let by_path = self.slots.each_ref().map(|slot| {
+            let current = slot.uplink.as_ref()?;
+            Some(uplinks.iter().find(|uplink| uplink.is_same_link(current))?.kind)
+        });
+        LinkKinds { all: uplinks.iter().map(|uplink| uplink.kind).collect(), by_path }
     }
 
     /// Takes what a policy that has come into force says, and the shop's own prefixes. Returns

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_node::{FlowHandle, ResourceBudget, Resources};
-use nestgate_wire::{FlowEnd, ResetReason, Transport};
+use nestgate_node::{FlowHandle, ResourceBudget, Resources, StoreEvent};
+use nestgate_policy::{SignedPolicy, SigningKey};
+use nestgate_wire::{FlowEnd, PolicyVersion, ResetReason, Transport};
 
-use crate::network::{CONNECTORS, Network, SHOP};
+use crate::network::{CONNECTORS, Network, SHOP, create_key};
 
 /// The source of a forwarded connection.
 const FORWARD: &str = "0.0.0.0:4000";
@@ -46,6 +47,25 @@ fn connection_that_a_draining_connector_refuses_continues_on_the_next() {
     start_drain(&mut network, order[0], 30);
     network.run_for(3.0);
     assert_carried(&network, flow, order);
+}
+
+/// Only the connector has the version that replaces its key.
+#[test]
+fn connector_with_a_replaced_key_ends_its_flows_and_passes_on_new_ones() {
+    let ([replaced, next], mut network) = (find_connector_order(), Network::new());
+    open_upload(&mut network, POOL_SERVER);
+    network.run_for(0.5);
+    let [key, new_key] = [replaced, 20].map(|it| create_key(it).derive_public_key().to_string());
+    let text = network.policy.get_text().unwrap().replace(&key, &new_key);
+    let policy = SignedPolicy::sign(&SigningKey::from_seed([9; 32]), PolicyVersion(2), &text);
+    let flow = network.open_flow(SHOP, Transport::Tcp, "0.0.0.0:4001", POOL_SERVER).unwrap();
+    let now = network.now;
+    network.get_gateway(replaced).handle_store_event(now, StoreEvent::PolicyChanged(policy));
+    network.get_gateway(replaced).advance(now);
+    network.run_for(3.0);
+    assert_eq!(network.sum_flows(replaced, |flow| flow.end.is_none().into()), 0);
+    assert_eq!(network.flows[&(SHOP, flow)].end, None);
+    assert!(network.sum_flows(next, |flow| flow.read_bytes) > 1 << 20);
 }
 
 #[test]

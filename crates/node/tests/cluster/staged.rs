@@ -39,12 +39,30 @@ fn candidate_that_leaves_a_call_only_an_unusable_uplink_is_reported() {
         network.run_for(5.0);
         stage_text(&mut network, &[SHOP], "[[link_rule]]\nclasses = ['voice']\ndeny = ['fiber']");
         network.run_for(3.0);
-        let now = network.now;
-        let tunnels = network.get_gateway(HUB).get_status(now).tunnels;
-        let mut reports = tunnels.into_iter().filter_map(|tunnel| tunnel.health?.report);
-        let is_reported = reports.any(|report| report.denying_version.is_some());
+        let is_reported = has_reported_denial(&mut network);
         assert_eq!(is_reported, expected, "delay_ms = {delay_ms}, is_down = {is_down}");
     }
+}
+
+#[test]
+fn new_kind_of_an_uplink_that_is_too_slow_for_a_call_is_no_denial() {
+    let mut network = Network::new();
+    network.uplink_delays[0] = Some(Duration::from_millis(200));
+    network.restart_shop(vec![UplinkConfig::new("wan", LinkKind::Lte)]);
+    network.run_for(10.0);
+    network.open_flow(SHOP, Transport::Udp, "10.0.3.9:5004", "172.16.1.9:5004").unwrap();
+    network.run_for(5.0);
+    stage_text(&mut network, &[SHOP], "[[uplink]]\nname = 'wan'\nkind = 'satellite'");
+    network.run_for(3.0);
+    assert_eq!(network.acknowledged_versions[&SHOP], PolicyVersion(2));
+    assert!(!has_reported_denial(&mut network));
+}
+
+fn has_reported_denial(network: &mut Network) -> bool {
+    let now = network.now;
+    let tunnels = network.get_gateway(HUB).get_status(now).tunnels;
+    let mut reports = tunnels.into_iter().filter_map(|tunnel| tunnel.health?.report);
+    reports.any(|report| report.denying_version.is_some())
 }
 
 /// Stages the policy with `addition` on the gateways with the indexes `canaries`.
