@@ -12,12 +12,12 @@ The heap was advised to use huge pages, and the kernel filled the released holes
 
 ## Fix
 
-A heap gets new huge pages only within an eighth of its peak size. In the case, memory now stays at 52 MB after a peak
-of 137 MB.
+At first, a heap got new huge pages only within an eighth of its peak size. In the case, memory then stayed at 52 MB after a peak
+of 137 MB. That [was not enough](bug-sparse-pages-keep-freed-memory.md), so gateways now use none.
 
 ## Cost
 
-After a burst, a connector can lose the 3% of CPU time that huge pages save. This was not measured again.
+A connector loses the 3% of CPU time that huge pages save. This was not measured again.
 
 ## Tests
 

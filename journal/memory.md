@@ -66,6 +66,8 @@ has those on record as released, and never releases them again. The resident siz
 A busy gateway with a large heap still keeps the filled holes, up to its peak. Collapsing only dense ranges with `MADV_COLLAPSE` would bound that too. It was not built, because each
 collapse copies 2 MiB while the workers wait for them.
 
+Huge pages were [later removed](bug-sparse-pages-keep-freed-memory.md).
+
 ### What an allocator's setting costs
 
 Separate runs differed by more than the effect. So each run had two hubs and two connectors with one worker each and 140 shops of `hub-share`. One of each pair had huge

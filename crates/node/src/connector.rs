@@ -1,5 +1,6 @@
 //! The connector: the data-centre end of the inner tunnels.
 
+mod compaction;
 mod downlink;
 mod legs;
 mod ownership;
@@ -19,6 +20,7 @@ use nestgate_wire::{DropCause, DropCounters, GatewayId, MAX_PATHS, ResetReason, 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use self::compaction::Compaction;
 use self::downlink::{Downlink, LegReceiver, replay_signals};
 use self::legs::{Leg, LegTable};
 use self::ownership::Ownership;
@@ -51,6 +53,7 @@ pub struct Connector {
     sessions: SessionTable<Downlink>,
     read_at: Timestamp,
     maintenance_at: Timestamp,
+    compaction: Compaction,
     drain: Drain,
     reporter: reporter::VoiceReporter,
     worker_delay: WorkerDelay,
@@ -81,6 +84,7 @@ impl Connector {
             ownership: None,
             read_at: now,
             maintenance_at: now,
+            compaction: Compaction::default(),
             drain: Drain::default(),
             reporter: Default::default(),
             worker_delay: WorkerDelay::default(),
@@ -362,6 +366,7 @@ impl Gateway for Connector {
             self.maintenance_at = now + MAINTENANCE_INTERVAL;
             self.run_maintenance(now);
         }
+        self.advance_compaction(now);
         self.run_sessions(now, Priority::Elastic);
     }
 
@@ -383,6 +388,7 @@ impl Gateway for Connector {
 
     fn poll_timeout(&self) -> Timestamp {
         let timeout = self.sessions.poll_timeout().min(self.read_at).min(self.maintenance_at);
+        let timeout = timeout.min(self.compaction.poll_timeout());
         let pool_at = self.ownership.as_ref().map_or(Timestamp::MAX, Ownership::poll_timeout);
         timeout.min(pool_at).min(self.hubs.work_queue.poll_timeout())
     }

@@ -23,7 +23,9 @@ mod side;
 pub use datagram::{DatagramRefusal, ReceivedDatagram, UndeliveredDatagram};
 pub use event::SessionEvent;
 pub use flow::budget::{DEFAULT_MEMORY_LIMIT, Limit, ResourceBudget, Resources};
-pub use flow::table::{BURST_SOCKET_BUFFER, FlowTable, INITIAL_SOCKET_BUFFER, MAX_FLOWS};
+pub use flow::table::{
+    BURST_SOCKET_BUFFER, CompactionCursor, FlowTable, INITIAL_SOCKET_BUFFER, MAX_FLOWS,
+};
 pub use flow_descriptor::{FlowId, FlowOpening, FlowProfile, FlowSummary, RoutedOpening};
 pub use message::HubProbe;
 pub use packet::InnerPacket;

@@ -4,7 +4,6 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
-use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use mimalloc::MiMalloc;
@@ -27,28 +26,6 @@ pub struct Allocator;
 /// Takes every later allocation from the C library.
 pub(crate) fn select_system_allocator() {
     USES_SYSTEM.store(true, Ordering::Relaxed);
-}
-
-/// Allows or forbids new transparent huge pages in mimalloc's first arena, which holds 1 GiB.
-/// mimalloc forbids them at the start, and a shop never gets them.
-pub(crate) fn set_huge_pages(is_enabled: bool) {
-    if is_system_selected() {
-        return;
-    }
-    _ = nix::sys::prctl::set_thp_disable(!is_enabled);
-    let block = std::hint::black_box(Box::new(0u8));
-    if is_enabled && let Some(arena) = find_mapping(std::ptr::from_ref(&*block).addr()) {
-        // SAFETY: the advice changes no content of the mapping. A kernel without huge pages rejects it.
-        unsafe { libc::madvise(arena.start as *mut _, arena.len(), libc::MADV_HUGEPAGE) };
-    }
-}
-
-/// The addresses of the mapping that contains `address`.
-fn find_mapping(address: usize) -> Option<Range<usize>> {
-    std::fs::read_to_string("/proc/self/maps").ok()?.lines().find_map(|line| {
-        let mut bounds = line.split(['-', ' ']).map(|word| usize::from_str_radix(word, 16).ok());
-        Some(bounds.next()??..bounds.next()??).filter(|range| range.contains(&address))
-    })
 }
 
 /// Leaves mimalloc's free pages resident until `release_free_pages`. By default, whichever thread

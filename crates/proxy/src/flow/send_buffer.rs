@@ -165,6 +165,20 @@ impl SendBuffer {
         }
     }
 
+    /// Copies the blocks from `offset` on to new allocations, and subtracts their bytes from `budget`.
+    /// Returns the offset of the next block if `budget` has reached 0 first.
+    pub(crate) fn reallocate_blocks(&mut self, offset: u64, budget: &mut usize) -> Option<u64> {
+        let first_index = offset.saturating_sub(self.blocks_start) as usize / BLOCK_SIZE;
+        for (index, block) in self.blocks.iter_mut().enumerate().skip(first_index) {
+            if *budget == 0 {
+                return Some(self.blocks_start + (index * BLOCK_SIZE) as u64);
+            }
+            *budget = budget.saturating_sub(block.len());
+            *block = block.as_slice().to_vec();
+        }
+        None
+    }
+
     /// Releases the bytes before `offset`, which is at most the end. Returns their number.
     pub(crate) fn acknowledge(&mut self, offset: u64) -> usize {
         let length = offset.saturating_sub(self.start) as usize;
@@ -195,7 +209,7 @@ mod tests {
     proptest! {
         #[test]
         fn every_unacknowledged_byte_is_unsent_or_taken_exactly_once(
-            steps in prop::collection::vec((0..4u8, 0..60usize, 1..40usize), 0..200),
+            steps in prop::collection::vec((0..5u8, 0..60usize, 1..40usize), 0..200),
         ) {
             let (mut buffer, mut taken) = (SendBuffer::default(), Vec::new());
             for (operation, a, b) in steps {
@@ -208,6 +222,7 @@ mod tests {
                         taken.push(range);
                     },
                     2 if !taken.is_empty() => drop(buffer.mark_unsent(taken.swap_remove(a % taken.len()))),
+                    3 => drop(buffer.reallocate_blocks(buffer.get_start() + a as u64, &mut { b })),
                     _ => drop(buffer.acknowledge((buffer.get_start() + b as u64 / 4).min(buffer.get_end()))),
                 }
                 let unsent = buffer.unsent.iter().cloned().flatten();

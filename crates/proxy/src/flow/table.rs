@@ -2,6 +2,7 @@
 
 mod abort;
 mod coalescing;
+mod compaction;
 mod control;
 mod datagram;
 mod deferral;
@@ -24,6 +25,7 @@ use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Trans
 
 use self::abort::PeerAbort;
 use self::coalescing::{Coalescer, UnansweredWrites};
+pub use self::compaction::CompactionCursor;
 use self::deferral::DeferredMessages;
 pub(crate) use self::handover::FlowTableState;
 use self::isolation::OwnerState;

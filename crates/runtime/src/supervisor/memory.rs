@@ -1,4 +1,4 @@
-//! The thread that returns freed memory to the kernel, and decides on huge pages (`journal/memory.md`).
+//! The thread that returns freed memory to the kernel (`journal/memory.md`).
 //!
 //! mimalloc would return it during later allocations. That stalls a worker, and a gateway that idles
 //! after a burst would keep the burst's pages.
@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use crate::allocator;
-use crate::clock::read_cpu_time;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Growth by this many pages (4 MiB at 4 KiB each) between two polls is a burst. Every poll of the
@@ -18,17 +17,11 @@ const BURST_PAGE_COUNT: usize = 1024;
 const BURST_DURATION: Duration = Duration::from_secs(3);
 /// The time between releases otherwise. Each costs the workers a page fault per page that they reuse.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
-/// A smaller heap gains under 1% from huge pages, which add about 20 MB to it.
-const MIN_HUGE_HEAP_BYTES: usize = 32 << 20;
-/// The CPU load in cores below which the gain of huge pages, about 3%, is not worth their memory.
-const MIN_HUGE_LOAD: f32 = 0.25;
 
 pub(super) fn start_memory_thread() -> io::Result<()> {
     allocator::disable_automatic_purging();
     let statistics = File::open("/proc/self/statm").ok();
     let (mut previous_count, mut burst_at, mut released_at) = (0, Instant::now(), Instant::now());
-    let (mut previous_cpu_time, mut has_huge_pages) = (read_cpu_time(), false);
-    let mut peak_heap_bytes = 0;
     let manage_memory = move || loop {
         thread::sleep(POLL_INTERVAL);
         allocator::request_thread_collections();
@@ -36,30 +29,12 @@ pub(super) fn start_memory_thread() -> io::Result<()> {
         if page_count > std::mem::replace(&mut previous_count, page_count) + BURST_PAGE_COUNT {
             burst_at = Instant::now();
         }
-        let cpu_time = read_cpu_time();
-        let used_time =
-            cpu_time.saturating_sub(std::mem::replace(&mut previous_cpu_time, cpu_time));
-        let heap_bytes = page_count * rustix::param::page_size();
-        peak_heap_bytes = heap_bytes.max(peak_heap_bytes);
-        let load = used_time.div_duration_f32(POLL_INTERVAL);
-        if needs_huge_pages(heap_bytes, peak_heap_bytes, load) != has_huge_pages {
-            has_huge_pages = !has_huge_pages;
-            allocator::set_huge_pages(has_huge_pages);
-        }
         if burst_at.elapsed() < BURST_DURATION || released_at.elapsed() >= RELEASE_INTERVAL {
             allocator::release_free_pages();
             released_at = Instant::now();
         }
     };
     thread::Builder::new().name("memory".to_owned()).spawn(manage_memory).map(drop)
-}
-
-/// A busy gateway touches another shop's state with each packet, so small pages miss the TLB. But to
-/// form a huge page, the kernel fills the holes that a release has left, and mimalloc does not
-/// release those again. A heap therefore gets them only near its peak. `load` is in cores.
-fn needs_huge_pages(heap_bytes: usize, peak_heap_bytes: usize, load: f32) -> bool {
-    heap_bytes >= MIN_HUGE_HEAP_BYTES.max(peak_heap_bytes - peak_heap_bytes / 8)
-        && load >= MIN_HUGE_LOAD
 }
 
 /// The resident pages, without those of files and of the receive rings.
