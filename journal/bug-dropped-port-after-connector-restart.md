@@ -7,12 +7,6 @@ Found by the fuzzer, on seeds 70,000 to 77,999 of the family `overlap`: `overlap
 In seed 70125 the only uplink has an RTT of 392 ms, and reaches one hub. The connector restarts, and 0.1 s later the carrier
 drops the shop's source port. `15bf27c` has the same stall. It was not traced, and no fix was tried.
 
-## The other failed seed
-
-Seed 70822 upgrades the shop twice at the same instant, before the first new process has applied a policy, and a flow is reset as
-denied. `15bf27c` has that too. A real gateway [refuses](bug-second-upgrade-during-the-watch.md) such an upgrade, and the simulator
-does not. That seed was not repeated on real processes.
-
 ## Tests
 
 The case, which is marked as open.

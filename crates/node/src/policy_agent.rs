@@ -30,6 +30,8 @@ pub(crate) struct PolicyAgent {
     name: String,
     tracker: VersionTracker,
     policy: Option<Arc<Policy>>,
+    /// Whether the previous process has handed over a policy. It may not be in force yet.
+    has_imported_policy: bool,
     pub(crate) roster: Option<Arc<Roster>>,
     /// A shop leaves the store to its hub.
     shop: Option<GatewayId>,
@@ -46,6 +48,7 @@ impl PolicyAgent {
             name: settings.name.clone(),
             tracker: VersionTracker::new(settings.policy_key, settings.stored_policy.clone()),
             policy: None,
+            has_imported_policy: false,
             roster: None,
             shop: None,
             next_request_id: 0,
@@ -92,9 +95,10 @@ impl PolicyAgent {
         self.tracker.get_newest_policy()
     }
 
-    /// The newest signed policy, once a version is in force.
+    /// The newest signed policy, once a version is in force or has been imported.
     pub(crate) fn export_policy(&self) -> Option<bytes::Bytes> {
-        let signed = self.get_version().and(self.tracker.get_newest())?;
+        let is_usable = self.has_imported_policy || self.get_version().is_some();
+        let signed = self.tracker.get_newest().filter(|_| is_usable)?;
         Some(signed.as_bytes().to_vec().into())
     }
 
@@ -106,7 +110,9 @@ impl PolicyAgent {
     ) -> Result<(), nestgate_policy::PolicyError> {
         let signed = SignedPolicy::from_bytes(bytes.to_vec())?;
         self.tracker.handle_confirmation(signed.version());
-        self.tracker.handle_candidate(signed)
+        self.tracker.handle_candidate(signed)?;
+        self.has_imported_policy = true;
+        Ok(())
     }
 
     pub(crate) fn is_confirmed(&self) -> bool {
