@@ -107,10 +107,21 @@ fn seeds_with_an_earlier_stall_pass() {
 /// A file of `journal/bug-*.md` names each of these seeds.
 #[test]
 fn scenarios_pass_on_the_seeds_of_earlier_failures() {
-    let seeds = [("firewalls", 9103), ("lossy-hub-and-cut-standby", 9138)];
+    let seeds = [
+        ("firewalls", 9103),
+        ("lossy-hub-and-cut-standby", 9138),
+        ("realtime-overload", 9101),
+        ("realtime-overload", 9103),
+    ];
     run_plans(seeds.into_iter().map(|(name, seed)| {
         create_plan(Scenario { seed, ..Scenario::load(&find_scenario_file(name)).unwrap() })
     }));
+}
+
+/// The second upgrade exports the shop's state before the first new process has applied its policy.
+#[test]
+fn two_upgrades_at_one_instant_reset_no_flow() {
+    run_fuzzer(Family::Overlap, 70822..70823);
 }
 
 /// `nestgate lab fuzz --seed N --count 1` reduces a seed that fails here.

@@ -13,7 +13,12 @@ use crate::workload::get_data_direction;
 pub(super) fn measure_payment_delay(selection: &Selection<'_>) -> Option<Measurement> {
     list_payments(selection).next()?;
     let delays = list_payments(selection).filter_map(|payment| {
-        let response_time = (payment.completion? - payment.arrival).as_secs_f64();
+        let mut response_time = (payment.completion? - payment.arrival).as_secs_f64();
+        if selection.check.settled {
+            // A payment that began before the pause cannot be answered during it. The recovery counts.
+            let interval = payment.arrival.as_secs_f64()..payment.completion?.as_secs_f64();
+            response_time -= selection.shop.get_connector_pause_time(interval);
+        }
         let base_rtt = selection.shop.get_best_rtt(Class::Payment, payment.arrival.as_secs_f64());
         let unavoidable =
             f64::from(payment.server_micros) / 1e6 + f64::from(payment.round_trip_count) * base_rtt;

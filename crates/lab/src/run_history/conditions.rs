@@ -102,6 +102,16 @@ impl ShopHistory<'_> {
         stops.map(|fault| &fault.interval)
     }
 
+    /// The seconds of `interval` in which the connector that had been serving the shop was frozen.
+    pub(crate) fn get_connector_pause_time(&self, interval: Range<f64>) -> f64 {
+        let mut running = Window::new(interval.clone());
+        let pauses = self.faults.iter().filter(|fault| {
+            matches!(fault.action, FaultAction::ConnectorPause) && self.is_disturbed_by(fault)
+        });
+        pauses.for_each(|fault| running.remove(fault.interval.clone()));
+        interval.end - interval.start - running.get_length()
+    }
+
     /// The highest version that was pushed up to `time`.
     fn get_policy(&self, time: f64) -> &PolicySpec {
         let policies = &self.run.plan.scenario.policies;

@@ -173,6 +173,22 @@ fn payment_metrics() {
 }
 
 #[test]
+fn settled_subtracts_only_the_pause_of_its_connector_from_an_earlier_payment() {
+    for (connector, filter, expected_ms) in [
+        (0, "settled = true", 2300.0),
+        (0, "window_s = [0, 2]", 3300.0),
+        (1, "settled = true", 3300.0),
+    ] {
+        let mut history = History::new();
+        history.add_fault("at_s = 2; kind = 'connector_pause'; for_s = 1", &[connector]);
+        history.open_connection(TILL, 1.0);
+        history.add_payment(TILL, 1.9, Some(3300.0), 1);
+        let filters = format!("groups = ['first']; {filter}");
+        history.assert_metric("payment_added_p99_ms", &filters, expected_ms - 3.0 - 20.0);
+    }
+}
+
+#[test]
 fn stream_stall_backlog_and_resets() {
     let mut history = History::new();
     history.open_connection(UPLOAD, 1.0);
