@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::clock::Arrival;
 use self::clock::{ClockHistory, PeerClock};
+pub(crate) use self::queue::TransitTime;
 use self::queue::{FairQueue, QueuedDatagram};
 pub(crate) use self::receiver::{DatagramReceiver, ReceiptLog};
 use crate::flow_descriptor::{FlowId, FlowProfile};
@@ -27,10 +28,6 @@ pub(crate) const REALTIME_AGE_LIMIT: Duration =
     MAX_REALTIME_AGE.saturating_sub(Duration::from_millis(2));
 /// The age limit of other datagrams, such as DNS queries over a satellite.
 const ORDINARY_AGE_LIMIT: Duration = Duration::from_secs(2);
-/// A datagram leaves only with this much time to spare, for jitter and the receiver's scheduling.
-const TRANSIT_MARGIN: Duration = Duration::from_millis(15);
-/// The transit time is an estimate, so it never drops a datagram that has waited under 20 ms.
-const MAX_TRANSIT_TIME: Duration = Duration::from_millis(128);
 /// A datagram with no receipt this long after its age limit is reported as lost. It covers two
 /// reports and a return delay of 230 ms, and gives a real-time sender its error within about 1 s.
 const RECEIPT_TIMEOUT: Duration = Duration::from_millis(830);
@@ -195,6 +192,7 @@ impl DatagramSender {
 
     pub(crate) fn push(
         &mut self,
+        now: Timestamp,
         flow: FlowId,
         profile: FlowProfile,
         received_at: Timestamp,
@@ -214,6 +212,7 @@ impl DatagramSender {
                 realtime,
                 traffic_class,
                 received_at,
+                queued_at: now,
                 expires_at,
                 payload: payload.to_vec(),
             });
@@ -240,13 +239,12 @@ impl DatagramSender {
             && self.peer_clock.is_known()
     }
 
-    /// Encodes the next datagram or fragment of `class`. `transit_time` is what the path adds to
-    /// the age bound; a datagram that would expire on the way is dropped.
+    /// Encodes the next datagram or fragment of `class`. One that would expire on the way is dropped.
     pub(crate) fn pop_frame(
         &mut self,
         now: Timestamp,
         class: Class,
-        transit_time: Duration,
+        transit_time: TransitTime,
     ) -> Option<DatagramFrame> {
         let fragments = &mut self.fragments[class as usize];
         if !fragments.is_empty() {
@@ -254,7 +252,7 @@ impl DatagramSender {
         }
         let queued = self.queues[class as usize].pop(
             now,
-            (transit_time + TRANSIT_MARGIN).min(MAX_TRANSIT_TIME),
+            transit_time,
             class != Class::Voice,
             |dropped| {
                 self.outcomes.record(class, UndeliveredDatagram::new(&dropped), Outcome::Expired)

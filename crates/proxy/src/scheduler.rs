@@ -25,7 +25,7 @@ pub(crate) use self::session_limiter::SessionLimiter;
 use self::starvation::StarvationGuard;
 use crate::congestion::controller::PathController;
 use crate::congestion::pacer::{Pacer, PriorityTraffic};
-use crate::datagram::DatagramSender;
+use crate::datagram::{DatagramSender, TransitTime};
 use crate::flow::send_buffer::takes_first_bytes;
 use crate::flow::table::FlowTable;
 use crate::flow_descriptor::FlowId;
@@ -288,9 +288,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     fn send_datagram(&mut self, path: usize, class: Class) -> Option<usize> {
         let now = self.now;
         let sender = &self.paths[path];
-        let transit_time = Duration::from_secs_f32(
-            sender.age_bound.unwrap_or(0.0) + sender.controller.signal.peak_queue_delay,
-        );
+        let transit_time = TransitTime {
+            age_bound: Duration::from_secs_f32(sender.age_bound.unwrap_or(0.0)),
+            queue_delay: Duration::from_secs_f32(sender.controller.signal.peak_queue_delay),
+        };
         let frame = self.datagrams.pop_frame(now, class, transit_time)?;
         let repeat = self.record_datagram(path, class, &frame);
         let subflow = self.subflows.get_usable(SubflowIndex::new(path, class))?;

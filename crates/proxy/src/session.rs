@@ -348,7 +348,7 @@ impl Session {
             && self.datagrams.is_flow_queued(profile.class, flow);
         let result = match path {
             Some(_) if is_full => Err(DatagramRefusal::QueueFull),
-            Some(_) => self.datagrams.push(flow, profile, received_at, traffic_class, payload),
+            Some(_) => self.datagrams.push(now, flow, profile, received_at, traffic_class, payload),
             None => Err(DatagramRefusal::NoPath),
         };
         if let Some(path) = path.filter(|_| profile.realtime && result.is_ok()) {

@@ -32,12 +32,28 @@ const MAX_SMALL_FLOW_WAIT: Duration = Duration::from_millis(50);
 const MAX_SEARCHED_FLOWS: usize = 16;
 /// An overload ends this long after the latest dropped real-time datagram.
 const OVERLOAD_HOLD: Duration = Duration::from_millis(500);
+/// A datagram leaves only with this much time to spare, for jitter and the receiver's scheduling.
+const TRANSIT_MARGIN: Duration = Duration::from_millis(15);
+/// That margin and the path's queue are estimates, so they drop no datagram that has been queued for
+/// less than this. Its age can be far greater, because it includes the bound of an earlier hop.
+const MIN_QUEUE_TIME: Duration = Duration::from_millis(20);
+/// The real-time age limit less `MIN_QUEUE_TIME`.
+const MAX_TRANSIT_TIME: Duration = super::REALTIME_AGE_LIMIT.saturating_sub(MIN_QUEUE_TIME);
+
+/// What a path adds to a datagram's age.
+#[derive(Clone, Copy)]
+pub(crate) struct TransitTime {
+    pub(crate) age_bound: Duration,
+    /// The recent peak.
+    pub(crate) queue_delay: Duration,
+}
 
 pub(super) struct QueuedDatagram {
     pub(super) flow: FlowId,
     pub(super) realtime: bool,
     pub(super) traffic_class: u8,
     pub(super) received_at: Timestamp,
+    pub(super) queued_at: Timestamp,
     pub(super) expires_at: Timestamp,
     pub(super) payload: Vec<u8>,
 }
@@ -45,6 +61,14 @@ pub(super) struct QueuedDatagram {
 impl QueuedDatagram {
     fn get_size(&self) -> usize {
         self.payload.len() + DATAGRAM_OVERHEAD
+    }
+
+    fn expires_in_transit(&self, now: Timestamp, transit: TransitTime) -> bool {
+        let mut transit_time = transit.age_bound;
+        if now - self.queued_at >= MIN_QUEUE_TIME {
+            transit_time += transit.queue_delay + TRANSIT_MARGIN;
+        }
+        self.expires_at <= now + transit_time.min(MAX_TRANSIT_TIME)
     }
 }
 
@@ -156,7 +180,7 @@ impl FairQueue {
     pub(super) fn pop(
         &mut self,
         now: Timestamp,
-        transit_time: Duration,
+        transit_time: TransitTime,
         keeps_frames: bool,
         mut handle_drop: impl FnMut(QueuedDatagram),
     ) -> Option<QueuedDatagram> {
@@ -177,7 +201,7 @@ impl FairQueue {
                     && entry.datagram.realtime
                     && now - entry.frame_at > MAX_STANDING_DELAY
                     && !kept_frames.contains(&Some(entry.frame_at));
-                is_superseded || entry.datagram.expires_at <= now + transit_time
+                is_superseded || entry.datagram.expires_in_transit(now, transit_time)
             }) {
                 if datagram.realtime {
                     self.overloaded_until = now + OVERLOAD_HOLD;
@@ -247,6 +271,8 @@ mod tests {
         length: usize,
     }
 
+    const TRANSIT_TIME: TransitTime =
+        TransitTime { age_bound: Duration::from_millis(15), queue_delay: Duration::ZERO };
     const CALL: Source = Source { interval_ms: 20, count: 1, length: 172 };
     const FLOOD: Source = Source { interval_ms: 1, count: 1, length: 1200 };
     const CAMERA: Source = Source { interval_ms: 40, count: 16, length: 1200 };
@@ -264,6 +290,7 @@ mod tests {
             realtime: true,
             traffic_class: 0,
             received_at,
+            queued_at: received_at,
             expires_at: received_at + Duration::from_millis(148),
             payload: vec![0; length],
         }
@@ -284,7 +311,7 @@ mod tests {
             }
             credit = (credit + 1000).min(1000);
             while credit > 0
-                && let Some(sent) = queue.pop(now, Duration::from_millis(30), keeps_frames, drop)
+                && let Some(sent) = queue.pop(now, TRANSIT_TIME, keeps_frames, drop)
             {
                 credit -= sent.get_size() as isize;
                 if (1.0..5.0).contains(&sent.received_at.as_secs_f64()) {

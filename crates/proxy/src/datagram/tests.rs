@@ -4,7 +4,8 @@ use super::*;
 
 const FLOW: FlowId = FlowId(2);
 const VOICE: FlowProfile = FlowProfile { class: Class::Voice, realtime: true, early_accept: false };
-const TRANSIT_TIME: Duration = Duration::from_millis(60);
+const TRANSIT_TIME: TransitTime =
+    TransitTime { age_bound: Duration::from_millis(50), queue_delay: Duration::from_millis(10) };
 
 fn make_time(millis: u64) -> Timestamp {
     Timestamp::ZERO + Duration::from_millis(millis)
@@ -15,7 +16,7 @@ fn make_sender(lengths: &[usize]) -> DatagramSender {
     let mut sender = DatagramSender::default();
     sender.peer_clock.record_sample(Arrival::default(), 0, None);
     for &length in lengths {
-        sender.push(FLOW, VOICE, make_time(0), 0xb9, &vec![7; length]).unwrap();
+        sender.push(make_time(0), FLOW, VOICE, make_time(0), 0xb9, &vec![7; length]).unwrap();
     }
     sender
 }
@@ -48,7 +49,7 @@ fn reordered_and_interleaved_fragments_are_reassembled() {
     let (mut sender, mut receiver) = (make_sender(&[]), DatagramReceiver::default());
     let payloads = [3000, 3001].map(|length| Vec::from_iter((0..=250).cycle().take(length)));
     for payload in &payloads {
-        sender.push(FLOW, VOICE, make_time(0), 0, payload).unwrap();
+        sender.push(make_time(0), FLOW, VOICE, make_time(0), 0, payload).unwrap();
     }
     let frames: Vec<_> = std::iter::from_fn(|| pop_decoded(&mut sender, 0)).collect();
     let arrivals = [2, 5, 0, 0, 3, 1, 2, 4].map(|index| frames[index].clone());
@@ -125,7 +126,7 @@ fn new_process_reports_the_undelivered_datagrams_of_its_predecessor() {
     sender.handle_timeout(make_time(1000));
     let lengths = sender.outcomes.undelivered.iter().map(|datagram| datagram.length);
     assert_eq!(lengths.collect::<Vec<_>>(), [100, 102]);
-    sender.push(FLOW, VOICE, make_time(1000), 0, &[7]).unwrap();
+    sender.push(make_time(1000), FLOW, VOICE, make_time(1000), 0, &[7]).unwrap();
     assert_eq!(pop_decoded(&mut sender, 1000).unwrap().0.sequence, 3);
 }
 
@@ -145,9 +146,22 @@ fn copy_is_dropped_although_the_receiver_has_no_realtime_rule() {
 fn realtime_flow_keeps_its_order_when_its_class_changes() {
     let mut sender = make_sender(&[]);
     let video = FlowProfile { class: Class::Video, ..VOICE };
-    sender.push(FLOW, video, make_time(0), 0, &[7; 10]).unwrap();
-    sender.push(FLOW, VOICE, make_time(1), 0, &[7; 11]).unwrap();
+    sender.push(make_time(0), FLOW, video, make_time(0), 0, &[7; 10]).unwrap();
+    sender.push(make_time(1), FLOW, VOICE, make_time(1), 0, &[7; 11]).unwrap();
     assert_eq!(pop_decoded(&mut sender, 1).unwrap().1.len(), 11);
     assert!(sender.pop_frame(make_time(2), Class::Video, TRANSIT_TIME).is_none());
     assert_eq!(sender.outcomes.undelivered[0].length, 10);
+}
+
+#[test]
+fn estimates_drop_no_newly_queued_datagram_that_has_the_age_of_an_earlier_hop() {
+    for (age_ms, wait_ms, is_sent) in
+        [(75, 19, true), (75, 20, false), (97, 0, true), (98, 0, false)]
+    {
+        let mut sender = make_sender(&[]);
+        sender.push(make_time(age_ms), FLOW, VOICE, make_time(0), 0, &[7]).unwrap();
+        let frame = pop_decoded(&mut sender, age_ms + wait_ms);
+        assert_eq!(frame.is_some(), is_sent, "age_ms = {age_ms}, wait_ms = {wait_ms}");
+        assert_eq!(sender.outcomes.undelivered.is_empty(), is_sent);
+    }
 }
