@@ -40,8 +40,7 @@ a saturation, limits end up to 9 s late.
 ## Open
 
 At `cpu_speed` 0.025, where calls alone exceed the simulated connector, the packets that left before the first limit still stall
-streams for up to 3.8 s (`overload-7`). With tills, payments also time out at that speed and at 0.03: the simulator serves all
-streams from one queue, and lacks the real worker's queue for payments.
+streams for up to 3.8 s (`overload-7`). Payments [time out](bug-simulated-payments-wait-behind-streams.md) there too.
 
 ## Failed attempts
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_node::{DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, Refusal};
-use nestgate_wire::{FlowEnd, FlowTuple, ResetReason, Timestamp, Transport};
+use nestgate_wire::{Class, FlowEnd, FlowTuple, ResetReason, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 
 use super::clock::LocalClock;
@@ -71,7 +71,8 @@ impl Lan {
         !self.sockets.dirty_streams.is_empty() || !self.sockets.sent_datagrams.is_empty()
     }
 
-    /// Moves data between the sockets and the gateway, for at most `max_stream_count` streams.
+    /// Moves data between the sockets and the gateway, for at most `max_stream_count` urgent
+    /// streams and as many others.
     pub(super) fn serve_sockets(
         &mut self,
         edge: &mut dyn Edge,
@@ -88,7 +89,8 @@ impl Lan {
             self.syn_retransmission_at = self.sockets.now + SYN_RETRANSMISSION_INTERVAL;
             self.schedule_pending_streams();
         }
-        for _ in 0..max_stream_count {
+        let urgent_count = self.prioritize_urgent_streams(edge, max_stream_count);
+        for _ in 0..max_stream_count + urgent_count {
             let Some(socket) = self.sockets.dirty_streams.pop_front() else { break };
             let Some(stream) = self.sockets.streams.get_mut(&socket) else { continue };
             stream.is_dirty = false;
@@ -202,6 +204,24 @@ impl Lan {
     /// Invalidates the wall-clock receive timestamps of the waiting datagrams.
     pub(super) fn handle_clock_step(&mut self) {
         self.sockets.sent_datagrams.iter_mut().for_each(|datagram| datagram.received_at = None);
+    }
+
+    /// If not all streams fit into one turn, moves up to `max_count` payments and new streams to the
+    /// front, and returns their number. The runtime gives them a queue and a budget of their own.
+    fn prioritize_urgent_streams(&mut self, edge: &mut dyn Edge, max_count: u64) -> u64 {
+        let HostSockets { streams, dirty_streams, .. } = &mut self.sockets;
+        if max_count == 0 || dirty_streams.len() as u64 <= max_count {
+            return 0;
+        }
+        let mut urgent = Vec::new();
+        dirty_streams.retain(|socket| {
+            let mut get_class = || edge.get_flow_class(streams.get(socket)?.flow?);
+            let is_moved = (urgent.len() as u64) < max_count && get_class() < Some(Class::Video);
+            urgent.extend(is_moved.then_some(*socket));
+            !is_moved
+        });
+        urgent.iter().rev().for_each(|socket| dirty_streams.push_front(*socket));
+        urgent.len() as u64
     }
 
     /// Returns `None` if the datagram is refused.
