@@ -2,13 +2,14 @@
 
 Trigger: two shops have only LTE, with an RTT of 63 ms each, so a call between them has an age bound
 of 126 ms. The caller's shop uploads to the data centre, and the other shop downloads from it.
-CONTROL=1 has the same bound and transfers on one hop: a call to the data centre at an RTT of 126 ms.
+CONTROL=1 has the same bound and transfers on one hop, to the data centre at an RTT of 126 ms.
 Expected: 95% of the call arrives in each direction.
 Failure: the connector refuses most datagrams, although they would arrive at an age of about 70 ms.
 """
 
 import socket
 import time
+from pathlib import Path
 
 from harness.case import IS_CONTROL, RUN_DIRECTORY, get_option, report_verdict
 from harness.cluster import (
@@ -61,7 +62,7 @@ build_topology_with_uplinks(
     has_etcd=False,
     connector_workers=1,
 )
-with open(f"{RUN_DIRECTORY}/d/policy.toml", "a") as policy:
+with Path(RUN_DIRECTORY, "d/policy.toml").open("a") as policy:
     policy.write(ALLOW_RULE)
 assert run_operator_command("policy push policy.toml")[0] == 0, "set-up failed: no push"
 launch_cluster_on_slow_links()
