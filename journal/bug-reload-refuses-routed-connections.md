@@ -17,6 +17,10 @@ imports have had none, so each packet was refused until the new process reached 
 Every session holds packets for its first 2 s. The queue takes 64 of a class, which one routed transfer can fill. A
 further TCP packet in that time is therefore dropped and counted, and left to its retransmission. Other packets are refused.
 
+The deterministic test showed a second window: the inherited policy is in force only after the worker's first `advance`.
+A worker that was preempted before it polled its sockets early, and would have refused what the TUN device had. It no
+longer polls before then. That window was not seen on real processes.
+
 ## Cost
 
 A packet for a new session that never gets a path is refused after 2 s, and no longer at once.

@@ -142,6 +142,8 @@ pub(crate) struct EventLoop {
     events: Events,
     /// Whether a poll between time slices has left work that only the next iteration does.
     needs_iteration: bool,
+    /// Whether the gateway has had its first `advance`, which puts an inherited policy in force.
+    has_advanced: bool,
     pauses: PauseDetector,
     timer: Timer,
     moderator: WakeupModerator,
@@ -166,6 +168,7 @@ impl EventLoop {
             poll,
             events: Events::with_capacity(EVENT_CAPACITY),
             needs_iteration: false,
+            has_advanced: false,
             pauses: PauseDetector::new(get_time()),
             batch: ReceiveBatch::new(batch_size),
             commands,
@@ -229,6 +232,7 @@ impl EventLoop {
             let now = get_time();
             self.pauses.report_pause(now, gateway);
             gateway.advance(now);
+            self.has_advanced = true;
             while sink.handle_events(gateway, applications) {
                 gateway.advance(get_time());
             }

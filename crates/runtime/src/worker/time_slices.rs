@@ -90,7 +90,8 @@ impl EventLoop {
         applications: &mut impl Applications<G>,
         sink: &mut EventSink<'_>,
     ) -> io::Result<()> {
-        if self.moderator.is_time_slice_over(get_time()) {
+        // Before its first `advance`, a gateway would refuse the packets queued during a handover.
+        if self.has_advanced && self.moderator.is_time_slice_over(get_time()) {
             self.needs_iteration |= self.poll_sockets(applications, Some(Duration::ZERO))?;
             applications.update_host_clock(gateway);
             self.serve_urgent(gateway, applications, sink);
