@@ -9,6 +9,7 @@ mod steering;
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZero;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 
@@ -51,12 +52,27 @@ pub(crate) fn get_unspecified(address: IpAddr) -> IpAddr {
     if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
 }
 
-/// Whether a socket that is bound to `listen` receives what is sent to `destination`.
+/// Whether a dual-stack socket that is bound to `listen` receives what is sent to `destination`.
 pub(crate) fn covers_address(listen: SocketAddr, destination: SocketAddr) -> bool {
     let (listen_ip, destination_ip) = (listen.ip().to_canonical(), destination.ip().to_canonical());
     let is_wildcard =
         listen_ip.is_unspecified() && (listen_ip.is_ipv6() || destination_ip.is_ipv4());
-    listen.port() == destination.port() && (is_wildcard || listen_ip == destination_ip)
+    let get_link = |address| match address {
+        SocketAddr::V6(it) if it.ip().is_unicast_link_local() => NonZero::new(it.scope_id()),
+        _ => None,
+    };
+    let is_same_link = get_link(listen).zip(get_link(destination)).is_none_or(|it| it.0 == it.1);
+    listen.port() == destination.port()
+        && (is_wildcard || (listen_ip == destination_ip && is_same_link))
+}
+
+/// Like [`covers_address`], for the socket of a forward, which follows `net.ipv6.bindv6only`.
+pub(crate) fn covers_forward_address(listen: SocketAddr, destination: SocketAddr) -> bool {
+    let is_ipv6_only =
+        || std::fs::read("/proc/sys/net/ipv6/bindv6only").is_ok_and(|it| it.starts_with(b"1"));
+    let is_other_family =
+        listen.ip().to_canonical().is_ipv6() && destination.ip().to_canonical().is_ipv4();
+    covers_address(listen, destination) && !(is_other_family && is_ipv6_only())
 }
 
 /// Converts an IPv4-mapped address to IPv4, and clears the IPv6 flow label.

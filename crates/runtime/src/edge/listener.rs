@@ -18,7 +18,7 @@ use super::{Ingress, SocketOptions};
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
 use crate::handover::{bind_beside_predecessor, inherit_or_open, take_covered_listeners};
-use crate::socket::{covers_address, get_syn_dscp, set_dscp, set_option, to_ip_address};
+use crate::socket::{covers_forward_address, get_syn_dscp, set_dscp, set_option, to_ip_address};
 
 /// The most connections that wait in the kernel, for example for the first policy.
 const BACKLOG: i32 = 4096;
@@ -64,7 +64,8 @@ impl Listeners {
                 let overlaps = |other: SocketAddr| {
                     other != address
                         && other.port() != 0
-                        && (covers_address(address, other) || covers_address(other, address))
+                        && (covers_forward_address(address, other)
+                            || covers_forward_address(other, address))
                 };
                 if sockets.iter().any(|((other, _), it)| it.strong_count() > 0 && overlaps(*other))
                 {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use socket2::{SockRef, Socket, Type};
 
-use crate::socket::covers_address;
+use crate::socket::{covers_address, covers_forward_address};
 
 type Descriptor = dyn AsFd + Send + Sync;
 
@@ -101,7 +101,9 @@ pub(crate) fn bind_beside_predecessor(socket: &Socket, address: SocketAddr) -> i
 pub(crate) fn take_covered_listeners(address: SocketAddr) -> io::Result<Vec<(String, Socket)>> {
     let Registry { inherited, replaced, .. } = &mut *lock_registry();
     let is_covered = |it: Binding| {
-        it.kind == Type::STREAM && it.address != address && covers_address(address, it.address)
+        it.kind == Type::STREAM
+            && it.address != address
+            && covers_forward_address(address, it.address)
     };
     let covered =
         inherited.extract_if(.., |(_, it)| Binding::from_descriptor(it).is_some_and(is_covered));

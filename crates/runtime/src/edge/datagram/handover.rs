@@ -10,7 +10,7 @@ use nestgate_node::FlowHandle;
 use serde::{Deserialize, Serialize};
 
 use super::{Addresses, DatagramSocket, Datagrams, Route};
-use crate::socket::covers_address;
+use crate::socket::covers_forward_address;
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::edge) struct DatagramFlowState {
@@ -72,8 +72,9 @@ impl Datagrams {
                 RouteState::Transit => Route::Transit,
                 RouteState::Forward { listen } => {
                     let mut listeners = self.sockets.iter().filter(|(_, it)| it.ingress.is_some());
-                    let is_match =
-                        |address| Some(address) == listen || covers_address(address, gateway);
+                    let is_match = |address| {
+                        Some(address) == listen || covers_forward_address(address, gateway)
+                    };
                     // The flow of a forward that the configuration no longer has ends as idle.
                     let Some((index, _)) =
                         listeners.find(|(_, it)| it.get_local_address().is_some_and(is_match))
