@@ -72,6 +72,11 @@ impl PacketHeaders {
         self.protocol == Protocol::UDP && self.fragment.is_some()
     }
 
+    /// The identification that the fragments of a packet share; `None` if it is whole.
+    pub fn get_identification(&self) -> Option<u32> {
+        self.fragment.map(|fragment| fragment.identification)
+    }
+
     /// RFC 1812, section 4.3.2.7: no error about an error, a later fragment or a multicast packet.
     pub fn permits_icmp_error(&self) -> bool {
         self.kind != PacketKind::Error

@@ -3,6 +3,7 @@
 mod backlog_barrier;
 mod datagram;
 mod dispatch;
+mod first_fragments;
 mod flow_log;
 mod handover;
 mod listener;
@@ -36,6 +37,7 @@ use tracing::{debug, warn};
 
 use self::datagram::{Datagrams, Delivery};
 use self::dispatch::Origin;
+use self::first_fragments::FirstFragments;
 use self::flow_log::FlowLog;
 use self::liveness::LivenessDialer;
 use self::port_shares::{PortShares, PortSpace};
@@ -85,6 +87,7 @@ pub(crate) struct EdgeSockets {
     tun: Option<TunDevice>,
     packet_buffer: Vec<u8>,
     reassembler: Reassembler,
+    first_fragments: FirstFragments,
     /// Present at a connector that has a TUN device.
     socket_lookup: Option<SocketLookup>,
     is_connector: bool,
@@ -129,6 +132,7 @@ impl EdgeSockets {
             tun: None,
             packet_buffer: Vec::new(),
             reassembler: Reassembler::new(),
+            first_fragments: FirstFragments::default(),
             socket_lookup: None,
             is_connector: settings.is_connector,
             liveness: LivenessDialer::new(settings.bind_address),
@@ -359,9 +363,8 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::LookupRequested(request) => self.answer_lookup(edge, request),
             Event::LookupResumed(key) => self.resume_lookup(edge, key),
             Event::PacketUndelivered { quote } => {
-                let headers = nestgate_node::PacketHeaders::parse(&quote);
-                let sender = headers.filter(|it| it.permits_icmp_error())?.tuple.source.ip();
-                self.raw.report_packet(sender, &quote, raw::IcmpError::HostUnreachable);
+                let headers = nestgate_node::PacketHeaders::parse(&quote)?;
+                self.refuse_packet(&headers, &quote, raw::IcmpError::HostUnreachable);
             }
             Event::PolicyApplied { ref policy, .. } => {
                 self.join_pool(edge, policy);

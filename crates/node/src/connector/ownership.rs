@@ -128,7 +128,8 @@ impl Ownership {
             class: if headers.protocol == Protocol::TCP { Class::Bulk } else { Class::Voice },
             hop: PoolHop { count, is_in_order, ..PoolHop::default() },
             received_at: packet.received_at,
-            needs_receipt: headers.protocol == Protocol::UDP && headers.permits_icmp_error(),
+            needs_receipt: headers.is_udp_fragment()
+                || (headers.protocol == Protocol::UDP && headers.permits_icmp_error()),
             bytes: packet.bytes,
         };
         self.pool.send_packet(now, connector, outgoing)

@@ -1,5 +1,7 @@
 //! Authorizes and classifies routed packets, by the flows that they belong to.
 
+mod early_fragments;
+
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::net::IpAddr;
@@ -11,6 +13,7 @@ use nestgate_wire::{Class, FlowTuple, GatewayId, SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use self::early_fragments::EarlyFragments;
 use super::SessionTable;
 use super::tracker::{FlowTracker, FragmentTable, TrackedFlow, TrackingKey};
 use crate::authorization::FlowKey;
@@ -28,6 +31,8 @@ pub(super) struct RoutedState {
     /// A connector has one per shop. A shop has one for all its connectors, under `None`.
     trackers: FxHashMap<Option<GatewayId>, FlowTracker>,
     fragments: FragmentTable,
+    #[serde(skip)]
+    early_fragments: EarlyFragments,
     /// The number of open datagram flows with each tuple. A flow between two shops has two.
     datagram_flows: HashMap<FlowTuple, u8>,
 }
@@ -41,6 +46,7 @@ impl RoutedState {
         let mut trackers = std::mem::take(&mut self.trackers);
         trackers.values_mut().for_each(|it| it.remove_expired(now, |it| self.has_open_flow(it)));
         self.trackers = trackers;
+        self.early_fragments.remove_expired(now);
         self.datagram_flows.release_spare_capacity();
     }
 
@@ -292,7 +298,14 @@ impl<State> SessionTable<State> {
     pub(super) fn accept_ip_packet(&mut self, index: usize, packet: &[u8]) -> Option<FlowKey> {
         let peer = &self.peers[index];
         let (now, shop) = (peer.session.get_receive_time(), self.get_shop_id(index));
-        let headers = self.routed.fragments.parse_packet(Some(peer.id), packet)?;
+        let Some(headers) = self.routed.fragments.parse_packet(Some(peer.id), packet) else {
+            self.routed.early_fragments.hold_fragment(now, peer.id, packet);
+            return None;
+        };
+        for fragment in self.routed.early_fragments.take_fragments(now, peer.id, &headers) {
+            self.peers[index].session.requeue_received_packet(fragment);
+        }
+        let peer = &self.peers[index];
         if headers.kind == PacketKind::Error && self.has_other_shop_source(index, packet) {
             return None;
         }
@@ -311,10 +324,11 @@ impl<State> SessionTable<State> {
             self.check_denied_packet(now, index, &headers, false);
             self.refresh_denied_flow(now, shop, &headers, shop.is_some());
             // A shop cannot know that some packets are denied, such as one for another shop's segment.
+            // Nor can a connector know that a restarted shop has forgotten the flow of a reply.
             let source = headers.tuple.source.ip();
             let is_own_address =
                 self.peers[index].shop.prefixes.iter().any(|it| it.contains(&source));
-            if shop.is_some() && is_own_address && self.policy.is_some() {
+            if shop.is_some() == is_own_address && self.policy.is_some() {
                 self.send_error(now, index, &headers, packet, UnreachableCode::Prohibited);
             }
         }
@@ -364,8 +378,18 @@ impl<State> SessionTable<State> {
                 TrackedFlow::new(now, self.peers[index].id, &key, self.is_from_shop(is_local));
             flow.is_proxied =
                 previous.is_some_and(|it| it.is_proxied) && self.routed.has_open_flow(key.tuple);
-            if is_local && flow.opener_group.is_none() {
-                flow.opener_group = self.send_routed_opening(now, index, &key);
+            if flow.opener_group.is_some() {
+                // `previous` is `None` for each echo request.
+                let key = TrackingKey::new(key.protocol, key.tuple, self.is_from_shop(is_local));
+                let tracked = self.routed.find_flow(now, self.get_shop_id(index), &key);
+                flow.informed_instance = tracked.and_then(|it| it.informed_instance);
+            }
+            let instance = self.peers[index].session.get_peer_instance();
+            if is_local
+                && (flow.opener_group.is_none() || flow.informed_instance != instance)
+                && let Some(group) = self.send_routed_opening(now, index, &key)
+            {
+                (flow.opener_group, flow.informed_instance) = (Some(group), instance);
             }
             self.record_flow(index, &key, is_local, flow);
         }

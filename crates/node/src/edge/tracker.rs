@@ -42,6 +42,9 @@ pub(super) struct TrackedFlow {
     /// See [`FlowKey::opener_group`].
     #[serde(default)]
     pub(super) opener_group: Option<u64>,
+    /// At a connector: the shop's process that has been sent `opener_group`.
+    #[serde(default)]
+    pub(super) informed_instance: Option<u64>,
     /// Whether a datagram flow carries it, or has carried its latest datagram.
     #[serde(default)]
     pub(super) is_proxied: bool,
@@ -82,6 +85,7 @@ impl TrackedFlow {
             dscp: key.dscp,
             is_class_reversed: key.is_class_reversed,
             opener_group: key.opener_group,
+            informed_instance: None,
             is_proxied: false,
             refuses_routed_until: Timestamp::ZERO,
             peer,
@@ -156,11 +160,23 @@ pub(crate) struct FragmentTable {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct FragmentKey {
+pub(super) struct FragmentKey {
     origin: Option<GatewayId>,
     protocol: u8,
     addresses: [IpAddr; 2],
     identification: u32,
+}
+
+impl FragmentKey {
+    /// `None` unless `headers` are those of a fragment.
+    pub(super) fn new(origin: Option<GatewayId>, headers: &PacketHeaders) -> Option<Self> {
+        Some(Self {
+            origin,
+            protocol: headers.protocol.0,
+            addresses: [headers.tuple.source.ip(), headers.tuple.destination.ip()],
+            identification: headers.get_identification()?,
+        })
+    }
 }
 
 impl FragmentTable {
@@ -171,14 +187,9 @@ impl FragmentTable {
         origin: Option<GatewayId>,
         packet: &[u8],
     ) -> Option<PacketHeaders> {
-        let headers @ PacketHeaders { protocol, tuple, .. } = PacketHeaders::parse(packet)?;
+        let headers @ PacketHeaders { tuple, .. } = PacketHeaders::parse(packet)?;
         let Some(fragment) = headers.fragment else { return Some(headers) };
-        let key = FragmentKey {
-            origin,
-            protocol: protocol.0,
-            addresses: [tuple.source.ip(), tuple.destination.ip()],
-            identification: fragment.identification,
-        };
+        let key = FragmentKey::new(origin, &headers)?;
         if !fragment.is_first {
             return Some(PacketHeaders { tuple: *self.tuples.get(&key)?, ..headers });
         }

@@ -248,6 +248,33 @@ fn called_shop_gives_a_call_the_class_of_the_calling_shop() {
 }
 
 #[test]
+fn restarted_shop_learns_the_class_of_a_routed_flow_from_another_shop() {
+    let mut network = Network::new();
+    push_policy(&mut network, 2, COVERING_SERVICE);
+    let (opener, destination) = ("10.0.4.9:4000", "10.0.3.9:7001");
+    let (request, reply) =
+        (build_datagram(opener, destination), build_datagram(destination, opener));
+    assert_eq!(route_packet(&mut network, CONNECTORS[0], &request), Ok(true));
+    network.restart_shop(vec![UplinkConfig::new("wan", LinkKind::Fiber)]);
+    network.run_for(5.0);
+    assert_eq!(route_packet(&mut network, CONNECTORS[0], &request), Ok(true));
+    assert_eq!(route_packet(&mut network, SHOP, &reply), Ok(true));
+}
+
+#[test]
+fn restarted_shop_refuses_the_reply_of_a_flow_that_it_has_forgotten() {
+    let mut network = Network::new();
+    push_policy(&mut network, 2, DENY_SERVICE);
+    assert_eq!(route_packet(&mut network, SHOP, &build_datagram(DEVICE, SERVER)), Ok(true));
+    network.restart_shop(vec![UplinkConfig::new("wan", LinkKind::Fiber)]);
+    network.run_for(5.0);
+    let reply = build_datagram(SERVER, DEVICE);
+    assert_eq!(route_packet(&mut network, CONNECTORS[0], &reply), Ok(false));
+    let [(gateway, error)] = &network.routed_packets[..] else { panic!("expected one error") };
+    assert!(*gateway == CONNECTORS[0] && error.ends_with(&reply));
+}
+
+#[test]
 fn routed_reply_to_another_shop_has_the_class_of_its_flow() {
     let mut network = Network::new();
     push_policy(&mut network, 2, COVERING_SERVICE);

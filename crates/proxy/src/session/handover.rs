@@ -98,6 +98,11 @@ impl Session {
         self.subflows.peer_key
     }
 
+    /// Identifies the peer's process, once it has connected. A restart or an upgrade changes it.
+    pub fn get_peer_instance(&self) -> Option<u64> {
+        self.peer.instance
+    }
+
     /// Gives a new session the state of its predecessor.
     pub fn import_state(&mut self, now: Timestamp, state: SessionState) {
         self.flows.import_state(now, state.flows);

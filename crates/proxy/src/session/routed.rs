@@ -40,6 +40,11 @@ impl Session {
         is_accepted
     }
 
+    /// Reports a routed packet of the peer again, after the events so far.
+    pub fn requeue_received_packet(&mut self, packet: Vec<u8>) {
+        self.flows.events.push_back(SessionEvent::Routed(packet.into()));
+    }
+
     /// Lets the owner filter the queued routed packets of `class` without borrowing the session.
     pub fn swap_routed_queue(&mut self, class: Class, queue: &mut RoutedQueue) {
         std::mem::swap(&mut self.routed[class as usize], queue);

@@ -116,6 +116,7 @@ impl EdgeSockets {
             }
             return;
         }
+        self.first_fragments.record_packet(&headers, packet);
         let error = match self.carry_packet(edge, &headers, packet, received_at, origin) {
             // A drop from a full queue of routed packets is the congestion signal.
             Err(Refusal::LimitReached) if origin == Origin::Routed => return,
@@ -124,8 +125,20 @@ impl EdgeSockets {
             Err(_) => IcmpError::HostUnreachable,
             Ok(()) => return,
         };
-        if headers.permits_icmp_error() {
-            self.raw.report_packet(headers.tuple.source.ip(), packet, error);
+        self.refuse_packet(&headers, packet, error);
+    }
+
+    /// Sends `error` to the sender of `packet`. For a later fragment, it quotes the first.
+    pub(super) fn refuse_packet(
+        &mut self,
+        headers: &PacketHeaders,
+        packet: &[u8],
+        error: IcmpError,
+    ) {
+        let first_fragment = self.first_fragments.take_quote(headers);
+        let quote = headers.permits_icmp_error().then_some(packet).or(first_fragment.as_deref());
+        if let Some(quote) = quote {
+            self.raw.report_packet(headers.tuple.source.ip(), quote, error);
         }
     }
 
