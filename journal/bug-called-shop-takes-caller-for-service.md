@@ -31,3 +31,16 @@ has arrived still has the called shop's own class, as does every routed reply of
 `routed_reply_to_another_shop_has_the_class_of_its_flow`.
 
 `review-6`, by another independent model tester, covers routed replies.
+
+## After the called shop's restart
+
+A third tester found that the connector sent a flow's message only once (`endpoints-1`), so a restarted shop gave its replies
+the wrong class for good. The tracked flow now records which process of the shop has been sent the message, and the opener's
+next packet repeats it to a new one. `restarted_shop_learns_the_class_of_a_routed_flow_from_another_shop` tests that.
+
+## Open
+
+`endpoints-2` is expected to fail: of 200 flows in 0.4 s, about 90 get no message. A higher limit would let a port scan delay
+voice. The group in each packet's header would end both this and the race with the message, but it would enlarge each packet
+of such a flow, and the queues keep only bytes. Holding a flow's packets until its message is confirmed would cost a round trip, and
+needs another queue. Neither was built.

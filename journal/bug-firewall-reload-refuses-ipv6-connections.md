@@ -21,6 +21,10 @@ from an address that is not local.
 Before it injects an IPv6 SYN, the worker asks the kernel whether the table exists. If not, it leaves the SYN to its
 retransmission.
 
+Another model tester found that this missed the whole transaction that restores the table (`endpoints-5`): 81 of 7,023
+connections were refused in 15 reloads with 4,200 shops. That transaction first creates and deletes an empty table, which the
+kernel reports as present until the commit. The worker now asks for the chain with the TPROXY rules.
+
 ## Cost
 
 One netlink request per IPv6 connection. A flush in the microseconds between that request and the injection still draws

@@ -22,6 +22,13 @@ SYN-ACK. If the connector cannot keep the source port, the losing SYN's next ret
 
 None measured.
 
+## Open: between two shops in a pool
+
+If a connector replaces the source port, its SYN does not match the other device's socket, and a device that does not listen
+answers with a reset. `routed-1` shows `ECONNREFUSED` at both ends with two connectors, and a connection with one. Keeping
+the port would need a lookup in the pool for each connection between shops, which connectors of `23df9d0` do not
+answer. That was not tried.
+
 ## Tests
 
-The case.
+The case, and `routed-1`, which is expected to fail.

@@ -3,7 +3,7 @@
 Trigger: a server sends a device 200 kB, more than its receive buffer, and resets the connection.
 The device writes 100 bytes every 0.1 s, and never reads.
 Expected: its write fails within 4 s.
-Failure: it fails after 10 s. The gateway cannot tell this device from one that reads slowly, to
+Failure: it fails after 20 s. The gateway cannot tell this device from one that reads slowly, to
 which it owes the remaining bytes.
 CONTROL=1 sends only 1,000 bytes, which fit the receive buffer.
 """

@@ -15,6 +15,7 @@ use crate::socket::create_netlink_socket;
 const ATTRIBUTES_START: usize = HEADER_LENGTH + 4;
 /// The attribute with the name of the table, in the messages about a table and all of its parts.
 const NFTA_TABLE_NAME: u16 = 1;
+const NFTA_CHAIN_NAME: u16 = 3;
 const NFTA_GEN_ID: u16 = 1;
 
 pub(super) struct TableMonitor {
@@ -82,13 +83,22 @@ impl TableProbe {
         create_netlink_socket(libc::NETLINK_NETFILTER).map(Self)
     }
 
+    /// Asks for the chain with the TPROXY rules. The transaction that restores the table first creates
+    /// and deletes an empty one, which the kernel reports as present until the commit.
     pub(crate) fn is_main_table_absent(&self) -> bool {
-        self.is_table_absent(MAIN_NFTABLES_TABLE).unwrap_or(false)
+        let chain = build_attribute(NFTA_CHAIN_NAME, b"proxy\0");
+        self.is_object_absent(libc::NFT_MSG_GETCHAIN, MAIN_NFTABLES_TABLE, &chain).unwrap_or(false)
     }
 
-    fn is_table_absent(&self, name: &str) -> io::Result<bool> {
-        let name = build_attribute(NFTA_TABLE_NAME, format!("{name}\0").as_bytes());
-        match self.send_request(libc::NFT_MSG_GETTABLE, &name) {
+    /// Whether the request `kind` for `table`, with further `attributes`, finds nothing.
+    fn is_object_absent(
+        &self,
+        kind: libc::c_int,
+        table: &str,
+        attributes: &[u8],
+    ) -> io::Result<bool> {
+        let table = build_attribute(NFTA_TABLE_NAME, format!("{table}\0").as_bytes());
+        match self.send_request(kind, &[&table, attributes].concat()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
             result => result.map(|_| false),
         }
@@ -105,7 +115,7 @@ impl TableProbe {
 }
 
 pub(super) fn is_table_absent(name: &str) -> io::Result<bool> {
-    TableProbe::open()?.is_table_absent(name)
+    TableProbe::open()?.is_object_absent(libc::NFT_MSG_GETTABLE, name, &[])
 }
 
 fn open_monitor() -> anyhow::Result<Monitor> {

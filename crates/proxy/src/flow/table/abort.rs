@@ -16,7 +16,8 @@ use crate::message::ControlMessage;
 /// this long. It may be blocked for good. The value covers a delayed ACK and two LAN retransmissions.
 const BLOCKED_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this long without progress, any further write draws the reset, as it would through a router.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A receiver that reads 10 kB/s shows none for 13 s.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The timeout for one that has written less, and then stopped. A host reopens its window only after the application has
 /// read about 64 KiB, so a slow reader shows no progress for a long time.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15 * 60);

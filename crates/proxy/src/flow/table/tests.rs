@@ -205,7 +205,7 @@ fn abort_waits_for_a_reader_that_is_not_blocked() {
     // What the receiver writes, and the tenths of a second after which it is reset without reading.
     // A single byte is written again and again.
     for (written_length, expected_time) in
-        [(0, None), (7, Some(9000)), (1, Some(100)), (usize::MAX, Some(20))]
+        [(0, None), (7, Some(9000)), (1, Some(200)), (usize::MAX, Some(20))]
     {
         let mut pair = Pair::new();
         let id = open_stream(&mut pair.tables[SHOP], 1, Class::Bulk).unwrap();
