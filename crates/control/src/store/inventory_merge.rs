@@ -23,8 +23,9 @@ use super::{Identity, Inventory, InventoryShop, encode_record};
 const LOG_LABEL: &[u8] = b"nestgate inventory changes v3";
 /// The least difference between the sequence numbers of two commits. It reserves one for enrollments.
 pub(super) const MIN_SEQUENCE_STEP: u64 = 2;
-/// The most runs of one part. Each takes about 10 bytes in every commit.
-const MAX_RUN_COUNT: usize = 1024;
+/// The most sequence numbers in the log of one part. Each has at least one run, and at most one for each
+/// shop. A run takes about 10 bytes in every commit.
+const MAX_SEQUENCE_COUNT: usize = 1024;
 /// With more conflicts than this, no listing is recovered; with twice as many, no change.
 const MAX_CONFLICT_COUNT: usize = 64;
 const CONFLICT_MESSAGE: &str = "a change that a rollback of the store has lost must be repeated";
@@ -144,9 +145,9 @@ impl PartLog {
             runs.extend(chunk[0].map(|sequence| Run { first_index, count: chunk.len(), sequence }));
             first_index += chunk.len();
         }
-        if let Some(excess) = runs.len().checked_sub(MAX_RUN_COUNT + 1) {
-            let mut sequences: Vec<_> = runs.iter().map(|run| run.sequence).collect();
-            start = *sequences.select_nth_unstable(excess).1;
+        let sequences = BTreeSet::from_iter(runs.iter().map(|run| run.sequence));
+        if let Some(&dropped) = sequences.iter().nth_back(MAX_SEQUENCE_COUNT) {
+            start = dropped;
             runs.retain(|run| run.sequence > start);
         }
         Self { start, runs }
@@ -458,10 +459,19 @@ mod tests {
 
     #[test]
     fn full_log_drops_its_oldest_runs_and_starts_after_them() {
-        let sequences = Vec::from_iter((11..=MAX_RUN_COUNT as u64 + 12).rev().map(Some));
+        let sequences = Vec::from_iter((11..=MAX_SEQUENCE_COUNT as u64 + 12).rev().map(Some));
         let log = PartLog::from_sequences(5, &[&[None, None], &sequences[..]].concat());
-        assert_eq!((log.start, log.runs.len()), (12, MAX_RUN_COUNT));
-        let found = [1, 2, MAX_RUN_COUNT + 1, MAX_RUN_COUNT + 2].map(|it| log.find_sequence(it));
+        assert_eq!((log.start, log.runs.len()), (12, MAX_SEQUENCE_COUNT));
+        let found =
+            [1, 2, MAX_SEQUENCE_COUNT + 1, MAX_SEQUENCE_COUNT + 2].map(|it| log.find_sequence(it));
         assert_eq!(found, [None, sequences[0], Some(13), None]);
+    }
+
+    #[test]
+    fn one_commit_of_scattered_shops_drops_no_run() {
+        let sequences = [Some(7), Some(9)].repeat(2 * MAX_SEQUENCE_COUNT);
+        let log = PartLog::from_sequences(5, &sequences);
+        let found = Vec::from_iter((0..sequences.len()).map(|it| log.find_sequence(it)));
+        assert_eq!((log.start, found), (5, sequences));
     }
 }

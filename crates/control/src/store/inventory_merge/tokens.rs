@@ -11,7 +11,7 @@ use super::super::claim::{Claim, Claims};
 use super::super::enrolled_inventory::EnrolledInventory;
 use super::super::{EnrollmentToken, InventoryShop};
 use super::{
-    Branch, Change, LostShops, MAX_RUN_COUNT, PARTS, Part, PerPart, Predecessor, index_names,
+    Branch, Change, LostShops, MAX_SEQUENCE_COUNT, PARTS, Part, PerPart, Predecessor, index_names,
 };
 
 /// Which tokens a branch has withdrawn although it knew them. No later claim of those counts, as
@@ -56,7 +56,7 @@ impl TokenHistory {
             history.last_restore.take_if(|it| it.last_sequence > sequence);
         }
         history.known_sequences.retain(|it| history.start < *it && *it <= sequence);
-        while history.known_sequences.len() > MAX_RUN_COUNT {
+        while history.known_sequences.len() > MAX_SEQUENCE_COUNT {
             history.start = history.known_sequences.pop_first().unwrap_or_default();
         }
         history
