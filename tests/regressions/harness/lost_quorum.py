@@ -1,13 +1,16 @@
 """Three stopped etcd members, of which only member 2 has the last confirmed changes."""
 
 import json
+import re
 import signal
+from pathlib import Path
 
-from harness.case import BINARY, wait_until
+from harness.case import BINARY, RUN_DIRECTORY, wait_until
 from harness.nodes import add_node, run_shell, start_process
 from harness.single_host import run_on_host, run_setup, start_members
 
 ETCD_OPTIONS = "--etcd 127.0.0.1:2379 --etcd 127.0.0.1:2389 --etcd 127.0.0.1:2399"
+PORTS = {1: 2379, 2: 2389, 3: 2399}
 
 
 def build_rolled_back_members():
@@ -59,3 +62,21 @@ def wait_for_store():
 def has_confirmed_changes():
     status, output = run_on_host("shops list", "second")
     return status == 0 and "revoked" in output and read_version() >= 2
+
+
+def count_votes():
+    return Path(RUN_DIRECTORY, "host.log").read_text().count("the member votes")
+
+
+def read_member(number):
+    """The version and the state of shop-1, as a client without copies reads them from a member."""
+    run_shell("host", "rm -rf reader; mkdir reader; cp -a d/operator.toml d/etcd/client reader")
+    run_shell("host", "mkdir reader/etcd; mv reader/client reader/etcd; cp -a d/metrics.* reader")
+    path = Path(RUN_DIRECTORY, "reader/operator.toml")
+    endpoints = f'endpoints = ["https://127.0.0.1:{PORTS[number]}"]'
+    path.write_text(re.sub(r"endpoints = \[[^]]*]", endpoints, path.read_text()))
+    results = [run_on_host(f"{it} --json", "reader") for it in ("policy status", "shops list")]
+    if any(status != 0 for status, _ in results):
+        return None
+    policy, shops = (json.loads(output.splitlines()[-1]) for _, output in results)
+    return policy["version"], shops[0]["state"]

@@ -4,6 +4,7 @@
 //! request is linearizable unless it asks to be serializable.
 
 mod announcements;
+mod comparison;
 mod credentials;
 mod login;
 mod swap;

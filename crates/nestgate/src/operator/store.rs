@@ -92,7 +92,7 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
             let member = EtcdMember::load(&member)?;
             let mut stalled_since = None;
             while parent_id() == parent_pid
-                && let Err(error) = member.promote(&mut stalled_since)
+                && let Err(error) = member.promote(parent_pid, &mut stalled_since)
             {
                 tracing::debug!("cannot promote the member yet: {error:#}");
                 std::thread::sleep(PROMOTION_RETRY_DELAY);

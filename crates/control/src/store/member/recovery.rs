@@ -14,6 +14,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 use tracing::{info, warn};
 
@@ -40,6 +42,8 @@ const LEARNER_START_TIMEOUT: Duration = Duration::from_secs(5);
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a member gets to catch up with its own data while the others have a quorum.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a running member may refuse the login that the others accept.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Far above the time that a killed process takes to release its lock.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -89,9 +93,13 @@ impl EtcdMember {
     /// `stalled_since` must be `None` at the first call.
     ///
     /// A member that has started without a quorum can have entries that the elected leader lacks, and
-    /// then never catches up. This removes it from the cluster, so that etcd exits and its next start
-    /// rejoins.
-    pub fn promote(&self, stalled_since: &mut Option<Instant>) -> anyhow::Result<()> {
+    /// then never catches up, or diverges. This removes it from the cluster, so that etcd exits and its
+    /// next start rejoins. If a restart suffices, this only stops the process `etcd_pid`.
+    pub fn promote(
+        &self,
+        etcd_pid: u32,
+        stalled_since: &mut Option<Instant>,
+    ) -> anyhow::Result<()> {
         let previous_stall = stalled_since.take();
         let peers = self.connect_to_peers()?;
         let members = list_members(&peers)?;
@@ -102,19 +110,61 @@ impl EtcdMember {
         // Members store that the promotion is committed only together with the next entry.
         let result = self.connect_to_member(self.addresses[self.index])?.commit_barrier();
         let has_diverged = self.restore_salvaged_state()?;
-        if result.is_err() {
+        if let Err(error) = &result {
             // The stall counts only while the other members can write.
             peers.commit_barrier()?;
             let since = stalled_since.insert(previous_stall.unwrap_or_else(Instant::now));
-            if has_diverged || since.elapsed() >= CATCH_UP_TIMEOUT {
-                warn!("leaving the cluster, as this member cannot catch up; start it again");
-                peers.call_method("cluster/member/remove", &json!({ "ID": member["ID"] }))?;
+            // etcd 3.4.16 accepts no token if a snapshot has turned its authentication on.
+            let needs_restart = error.to_string().contains("invalid auth token") && !has_diverged;
+            if needs_restart && since.elapsed() >= LOGIN_TIMEOUT {
+                warn!("stopping etcd, as it refuses every login until its restart; start it again");
+                kill(Pid::from_raw(etcd_pid.try_into()?), Signal::SIGTERM)?;
+            } else if has_diverged || since.elapsed() >= CATCH_UP_TIMEOUT {
+                self.leave_cluster(&peers, member)?;
             }
         }
         result?;
+        if !self.has_data_of_majority()? {
+            self.leave_cluster(&peers, member)?;
+            anyhow::bail!("its data differs from that of the other members");
+        }
         delete_directory(&self.get_previous_directory())?;
         info!("the member votes");
         Ok(())
+    }
+
+    /// Removes the running `member`, unless the others need its vote for their quorum.
+    fn leave_cluster(&self, peers: &EtcdBackend, member: &Value) -> anyhow::Result<()> {
+        let probes = self.list_peer_addresses().into_iter().map(probe_address);
+        let running_count = probes.filter(|probe| probe.is_listening()).count();
+        ensure!(running_count >= self.get_quorum_size(), "the other members need this one");
+        warn!("leaving the cluster, as this member cannot catch up; start it again");
+        peers.call_method("cluster/member/remove", &json!({ "ID": member["ID"] })).map(drop)
+    }
+
+    /// Compares this running member with the others. It fails while neither answer has a majority.
+    fn has_data_of_majority(&self) -> anyhow::Result<bool> {
+        let member = self.connect_to_member(self.addresses[self.index])?;
+        let (mut equal_count, mut different_count) = (1, 0);
+        for address in self.list_peer_addresses() {
+            if equal_count < self.get_quorum_size() && probe_address(address).is_listening() {
+                match member.has_same_data(&self.connect_to_member(address)?) {
+                    Ok(true) => equal_count += 1,
+                    Ok(false) => different_count += 1,
+                    Err(error) => tracing::debug!("cannot compare with {address}: {error:#}"),
+                }
+            }
+        }
+        if different_count >= self.get_quorum_size() {
+            warn!("the data on the disk differs from that of the other members");
+            return Ok(false);
+        }
+        ensure!(equal_count >= self.get_quorum_size(), "no majority of the members has this data");
+        Ok(true)
+    }
+
+    fn get_quorum_size(&self) -> usize {
+        self.addresses.len() / 2 + 1
     }
 
     /// etcd ignores the initial cluster and its state once it has a write-ahead log.
@@ -164,7 +214,7 @@ impl EtcdMember {
         }
         self.salvage_state();
         let peers = self.connect_to_peers()?;
-        let quorum_size = self.addresses.len() / 2 + 1;
+        let quorum_size = self.get_quorum_size();
         let mut election_start = None;
         let mut learner_wait = None;
         let mut last_message = String::new();
@@ -247,8 +297,9 @@ impl EtcdMember {
                 return Ok(false);
             }
             // A member whose committed entries the cluster has lost still answers reads.
-            if member.read_revision(POLICY_KEY).and_then(|_| member.commit_barrier()).is_ok() {
-                return Ok(true);
+            let result = member.read_revision(POLICY_KEY).and_then(|_| member.commit_barrier());
+            if let Ok(has_same_data) = result.and_then(|()| self.has_data_of_majority()) {
+                return Ok(has_same_data);
             }
             if peers.read_revision(POLICY_KEY).is_err() {
                 deadline = Instant::now() + CATCH_UP_TIMEOUT;

@@ -16,7 +16,7 @@ use super::program::ChildProcess;
 use super::{EtcdMember, LOG_BYTES, build_client_config, delete_directory, get_free_bytes};
 use crate::store::etcd::EtcdBackend;
 use crate::store::salvage::SalvagedState;
-use crate::store::{decode_record, encode_record, replace_file};
+use crate::store::{decode_record, encode_record, replace_file, split_record};
 
 /// Far above the time that etcd takes to replay its log.
 const START_TIMEOUT: Duration = Duration::from_secs(20);
@@ -31,9 +31,10 @@ impl EtcdMember {
         let save_state = || {
             delete_directory(&directory)?;
             if !path.exists() && self.has_data()? {
-                let state = self.read_copy(&directory);
+                let result = self.read_copy(&directory);
                 delete_directory(&directory)?;
-                let bytes = encode_record(&state?)?;
+                let (state, term) = result?;
+                let bytes = [encode_record(&state)?, encode_record(&term)?].concat();
                 replace_file(&path, |file| file.write_all(&bytes))?;
             }
             anyhow::Ok(())
@@ -43,16 +44,21 @@ impl EtcdMember {
         }
     }
 
-    /// Writes the saved changes that the cluster lacks. Returns whether it lacked a commit, in which
-    /// case this member's log conflicts with the cluster's.
+    /// Writes the saved changes that the cluster lacks. Returns whether this member's log conflicts
+    /// with the cluster's: that lacked a commit, or has a lower term, so this member would be elected.
     pub(super) fn restore_salvaged_state(&self) -> anyhow::Result<bool> {
         let path = self.get_salvage_path();
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        let state: SalvagedState = decode_record(&bytes).unwrap_or_default();
-        let has_diverged = state.restore(self.connect_to_peers()?)?;
+        let (state, rest) = split_record::<SalvagedState>(&bytes).unwrap_or_default();
+        let (term, peers) = (decode_record::<u64>(rest).unwrap_or(0), self.connect_to_peers()?);
+        let peer_term = peers.read_raft_term()?;
+        if term > peer_term {
+            warn!("the data has the Raft term {term}, and the other members only {peer_term}");
+        }
+        let has_diverged = state.restore(peers)? || term > peer_term;
         self.delete_salvaged_state().map(|()| has_diverged)
     }
 
@@ -64,7 +70,8 @@ impl EtcdMember {
         }
     }
 
-    fn read_copy(&self, directory: &Path) -> anyhow::Result<SalvagedState> {
+    /// Returns the signed state, and the Raft term.
+    fn read_copy(&self, directory: &Path) -> anyhow::Result<(SalvagedState, u64)> {
         let mut files = Vec::new();
         for name in ["member/wal", "member/snap"] {
             DirBuilder::new().recursive(true).mode(0o700).create(directory.join(name))?;
@@ -102,7 +109,10 @@ impl EtcdMember {
             // etcd opens its socket before it replays the log, and accepts on it afterwards.
             let is_late = Instant::now() >= deadline;
             if is_late || directory.join(SOCKET_NAME).exists() {
-                match SalvagedState::read(EtcdBackend::new(&config)?) {
+                let backend = EtcdBackend::new(&config)?;
+                // The copy has elected itself in the next term.
+                let term = backend.read_raft_term().map(|term| term.saturating_sub(1));
+                match term.and_then(|term| Ok((SalvagedState::read(backend)?, term))) {
                     Err(_) if !is_late => {}
                     result => return result,
                 }

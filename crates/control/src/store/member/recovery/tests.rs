@@ -12,6 +12,8 @@ use super::*;
 struct EtcdStub {
     /// The body of every successful response.
     response: String,
+    /// The body of every response to a failed write.
+    error: String,
     is_writable: bool,
     /// Receives a message for each request to remove a member.
     removals: Sender<()>,
@@ -44,7 +46,8 @@ impl EtcdStub {
                 self.removals.send(()).unwrap();
             }
             let has_failed = request_line.contains("kv/deleterange") && !self.is_writable;
-            let (status, body) = if has_failed { (503, "{}") } else { (200, &*self.response) };
+            let (status, body) =
+                if has_failed { (503, &*self.error) } else { (200, &*self.response) };
             write!(stream, "HTTP/1.1 {status} \r\ncontent-length: {}\r\n\r\n{body}", body.len())?;
         }
     }
@@ -52,7 +55,7 @@ impl EtcdStub {
 
 /// Calls `promote` on a member that has not written for `CATCH_UP_TIMEOUT`.
 /// Returns whether it has left the cluster, and whether its stall still counts.
-fn promote_stalled_member(are_peers_writable: bool) -> (bool, bool) {
+fn promote_stalled_member(are_peers_writable: bool, message: &str, etcd_pid: u32) -> (bool, bool) {
     let directory = tempfile::tempdir().unwrap();
     let listeners = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
@@ -62,21 +65,31 @@ fn promote_stalled_member(are_peers_writable: bool) -> (bool, bool) {
     let (removals, removal_receiver) = channel();
     let start_stub = |(member, listener): (&EtcdMember, _)| {
         let is_writable = are_peers_writable && member.index > 0;
-        let stub = EtcdStub { response: response.clone(), is_writable, removals: removals.clone() };
+        let error = json!({ "message": message }).to_string();
+        let stub =
+            EtcdStub { response: response.clone(), error, is_writable, removals: removals.clone() };
         stub.start_server(member, listener)
     };
     let _filters: Vec<_> = members.iter().zip(listeners).map(start_stub).collect();
     let mut stalled_since = Some(Instant::now() - CATCH_UP_TIMEOUT);
-    members[0].promote(&mut stalled_since).unwrap_err();
+    members[0].promote(etcd_pid, &mut stalled_since).unwrap_err();
     (removal_receiver.try_recv().is_ok(), stalled_since.is_some())
 }
 
 #[test]
 fn stalled_member_leaves_while_the_others_can_write() {
-    assert_eq!(promote_stalled_member(true), (true, true));
+    assert_eq!(promote_stalled_member(true, "timeout", u32::MAX), (true, true));
 }
 
 #[test]
 fn stalled_member_stays_while_no_member_can_write() {
-    assert_eq!(promote_stalled_member(false), (false, false));
+    assert_eq!(promote_stalled_member(false, "timeout", u32::MAX), (false, false));
+}
+
+#[test]
+fn member_that_refuses_tokens_is_stopped_and_stays() {
+    let mut etcd = Command::new("sleep").arg("30").spawn().unwrap();
+    let (has_left, _) = promote_stalled_member(true, "etcdserver: invalid auth token", etcd.id());
+    let signal = std::os::unix::process::ExitStatusExt::signal(&etcd.wait().unwrap());
+    assert_eq!((has_left, signal), (false, Some(Signal::SIGTERM as i32)));
 }
