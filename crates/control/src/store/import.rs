@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use ipnet::IpNet;
-use nestgate_policy::{MAX_SHOPS, lowercase_name, normalize_name, parse_prefix, validate_name};
+use nestgate_policy::{MAX_SHOPS, normalize_name, parse_prefix, validate_name};
 use nestgate_wire::PublicKey;
 
 use super::inventory::GatewayConflict;
@@ -90,11 +90,7 @@ impl ShopImport {
     /// Adds or updates each listed shop, and leaves the others as they are. After an error,
     /// `inventory` must be discarded.
     pub fn merge_into(&self, inventory: &mut Inventory) -> anyhow::Result<ImportSummary> {
-        // A stored inventory can have two shops whose names differ only in the first of these forms.
-        let indexes_by_name = [lowercase_name, normalize_name].map(|convert_name| {
-            let names = inventory.shops.iter().map(|shop| convert_name(&shop.name));
-            (convert_name, HashMap::<_, usize>::from_iter(names.zip(0..)))
-        });
+        let find_index = inventory.build_index_lookup();
         let mut lines_by_index = HashMap::new();
         let list_groups = |inventory: &Inventory| -> BTreeSet<_> {
             inventory.shops.iter().map(|shop| normalize_name(&shop.group)).collect()
@@ -102,9 +98,7 @@ impl ShopImport {
         let old_groups = list_groups(inventory);
         let mut summary = ImportSummary::default();
         for row in &self.rows {
-            let index = indexes_by_name
-                .iter()
-                .find_map(|(convert_name, indexes)| indexes.get(&convert_name(&row.name)).copied());
+            let index = find_index(&row.name);
             let shop = merge_row(row, index.map(|index: usize| &inventory.shops[index]), inventory)
                 .with_context(|| format!("line {}", row.line))?;
             summary.revoked += usize::from(shop.identity == Identity::Revoked);

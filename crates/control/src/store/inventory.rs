@@ -1,11 +1,12 @@
 //! Every shop that the operator has listed, whether it is enrolled or not.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, bail};
 use ipnet::IpNet;
 use nestgate_policy::{
-    Policy, Roster, RosterError, ShopRecord, SignedPolicy, find_name_index, normalize_name,
+    Policy, Roster, RosterError, ShopRecord, SignedPolicy, find_name_index, lowercase_name,
+    normalize_name,
 };
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
@@ -102,6 +103,18 @@ impl Inventory {
     pub fn find_index(&self, name: &str) -> anyhow::Result<usize> {
         let index = find_name_index(self.shops.iter().map(|shop| shop.name.as_str()), name);
         index.with_context(|| format!("no shop is named {name:?}"))
+    }
+
+    /// Returns a function like [`find_index`](Self::find_index), for many names.
+    pub(super) fn build_index_lookup(&self) -> impl Fn(&str) -> Option<usize> + use<> {
+        // A stored inventory can have two shops whose names differ only in the first of these forms.
+        let tables = [lowercase_name, normalize_name].map(|convert_name| {
+            let names = self.shops.iter().map(|shop| convert_name(&shop.name));
+            (convert_name, HashMap::<_, usize>::from_iter(names.zip(0..)))
+        });
+        move |name| {
+            tables.iter().find_map(|(convert_name, it)| it.get(&convert_name(name)).copied())
+        }
     }
 
     /// Changes the identity of the shop at `index`. A key that it loses is revoked permanently.

@@ -9,7 +9,7 @@ mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use nestgate_policy::{Policy, Signature, SigningKey, VerifyingKey, normalize_name};
+use nestgate_policy::{Policy, Signature, SigningKey, VerifyingKey, lowercase_name};
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -64,10 +64,14 @@ impl Part {
             (None, Self::Token) => next.token.is_some(),
             _ => previous.is_none_or(|previous| !part.is_equal(previous, next)),
         };
-        // A revocation also covers a key or a token that only another branch has.
+        // A revocation also withdraws a key or a token that only another branch has.
         let is_revoked = next.identity == Identity::Revoked && next.token.is_none();
         match self {
             Self::Identity | Self::Token if is_revoked => {
+                has_changed(Self::Identity) || has_changed(Self::Token)
+            }
+            // An imported key withdraws such a token too.
+            Self::Token if next.token.is_none() => {
                 has_changed(Self::Identity) || has_changed(Self::Token)
             }
             _ => has_changed(self),
@@ -81,39 +85,37 @@ impl Part {
     }
 }
 
-/// What a command sets, by normalized name. It overrides other branches even where this one has the
+/// What a command sets, by name. It overrides other branches even where this one has the
 /// same value already.
 #[derive(Default)]
 pub struct Assignments {
-    listed_names: HashSet<String>,
-    revoked_names: HashSet<String>,
+    listed_names: Vec<String>,
+    revoked_names: Vec<String>,
 }
 
 impl Assignments {
     /// The command revokes the shops with `names`.
     pub fn for_revocations<'a>(names: impl IntoIterator<Item = &'a String>) -> Self {
-        Self { revoked_names: normalize_names(names), ..Self::default() }
+        Self { revoked_names: names.into_iter().cloned().collect(), ..Self::default() }
     }
 
     pub(super) fn for_listings<'a>(names: impl IntoIterator<Item = &'a String>) -> Self {
-        Self { listed_names: normalize_names(names), ..Self::default() }
+        Self { listed_names: names.into_iter().cloned().collect(), ..Self::default() }
     }
 
     pub(super) fn is_empty(&self) -> bool {
         self.listed_names.is_empty() && self.revoked_names.is_empty()
     }
 
-    fn contains_part(&self, part: Part, shop: &InventoryShop) -> bool {
+    /// The indexes of the shops of `inventory` whose `part` the command sets.
+    fn list_indexes(&self, part: Part, inventory: &Inventory) -> HashSet<usize> {
         let names = match part {
             Part::Listing => &self.listed_names,
             Part::Identity | Part::Token => &self.revoked_names,
         };
-        !names.is_empty() && names.contains(&normalize_name(&shop.name))
+        let find_index = std::cell::LazyCell::new(|| inventory.build_index_lookup());
+        names.iter().filter_map(|name| find_index(name)).collect()
     }
-}
-
-fn normalize_names<'a>(names: impl IntoIterator<Item = &'a String>) -> HashSet<String> {
-    names.into_iter().map(|name| normalize_name(name)).collect()
 }
 
 /// Adjacent shops whose part was last changed by the commit with `sequence`.
@@ -173,8 +175,9 @@ impl ChangeLog {
         let sequence = signature.get_sequence();
         // After a rotation, the numbers of the retired key can be above `sequence`.
         let parts = PARTS.map(|part| {
+            let assigned_indexes = assignments.list_indexes(part, next);
             let find_sequence = |(index, shop): (usize, &InventoryShop)| {
-                if assignments.contains_part(part, shop)
+                if assigned_indexes.contains(&index)
                     || part.is_overridden(previous.enrolled.shops.get(index), shop)
                 {
                     Some(sequence)
@@ -250,7 +253,7 @@ pub(super) struct Predecessor<'a> {
 
 impl Predecessor<'_> {
     fn find_merged_sequence(&self, part: Part, index: usize) -> Option<u64> {
-        let name = normalize_name(&self.merged.shops.get(index)?.name);
+        let name = lowercase_name(&self.merged.shops.get(index)?.name);
         self.lost_shops.find_sequence(part, &name).or(self.branch.find_sequence(part, index))
     }
 
@@ -266,7 +269,7 @@ impl Predecessor<'_> {
 
 type Change<'a> = (&'a InventoryShop, PerPart<u64>);
 
-/// The changes of other branches that are later than those of one inventory, by normalized name. A
+/// The changes of other branches that are later than those of one inventory, by `lowercase_name`. A
 /// part with the sequence number 0 is not lost.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct LostShops(BTreeMap<String, (InventoryShop, PerPart<u64>)>);
@@ -291,7 +294,7 @@ impl LostShops {
     pub(super) fn has_any_change<'a>(&self, mut changes: impl Iterator<Item = Change<'a>>) -> bool {
         !self.is_empty()
             && changes.any(|(shop, sequences)| {
-                let name = normalize_name(&shop.name);
+                let name = lowercase_name(&shop.name);
                 PARTS
                     .iter()
                     .any(|it| self.find_sequence(*it, &name) == Some(sequences[*it as usize]))
@@ -306,7 +309,7 @@ impl LostShops {
     ) {
         let indexes = std::cell::LazyCell::new(|| index_names(current.inventory));
         for (shop, sequences) in changes {
-            let name = normalize_name(&shop.name);
+            let name = lowercase_name(&shop.name);
             for part in PARTS {
                 let known = indexes.get(&name).and_then(|it| current.find_sequence(part, *it));
                 let sequence = sequences[part as usize];
@@ -332,7 +335,7 @@ impl LostShops {
         let indexes = std::cell::LazyCell::new(|| index_names(current.inventory));
         let find_replaced_key = |(shop, [_, sequence, _]): Change<'_>| {
             let key = shop.get_key().filter(|_| sequence > 0)?;
-            let name = normalize_name(&shop.name);
+            let name = lowercase_name(&shop.name);
             let (later_shop, later_sequence) = match self.find_sequence(Part::Identity, &name) {
                 Some(later_sequence) => (&self.0[&name].0, later_sequence),
                 None => {
@@ -382,10 +385,10 @@ impl LostShops {
     /// Removes the change of `part` of the shop `name`, and returns whether there was one. A shop that
     /// `inventory` lacks is removed as a whole.
     fn remove_change(&mut self, inventory: &Inventory, part: Part, name: &str) -> bool {
-        let key = normalize_name(name);
+        let key = lowercase_name(name);
         let Some((_, sequences)) = self.0.get_mut(&key) else { return false };
         let has_change = std::mem::take(&mut sequences[part as usize]) > 0;
-        if *sequences == [0; PARTS.len()] || inventory.find_index(name).is_err() {
+        if *sequences == [0; PARTS.len()] || !index_names(inventory).contains_key(&key) {
             return self.0.remove(&key).is_some();
         }
         has_change
@@ -413,7 +416,9 @@ impl LostShops {
         }
         for shop in &mut inventory.shops {
             if shop.get_key().is_some_and(|key| inventory.revoked_keys.contains(&key)) {
-                shop.identity = Identity::Revoked;
+                // A device can still enroll with an unused token, so the prefixes stay reserved.
+                let has_token = shop.token.is_some_and(|it| !it.is_used);
+                shop.identity = if has_token { Identity::Pending } else { Identity::Revoked };
             }
         }
     }
@@ -449,7 +454,7 @@ fn index_names(inventory: &Inventory) -> HashMap<String, usize> {
         .shops
         .iter()
         .enumerate()
-        .map(|(index, it)| (normalize_name(&it.name), index))
+        .map(|(index, it)| (lowercase_name(&it.name), index))
         .collect()
 }
 

@@ -140,7 +140,8 @@ impl VerifiedInventory {
 
     /// The enrollments of `other` that no commit has signed, and its keys that a later change replaces.
     /// If a retired key has signed `other`, only the tokens that it has withdrawn, which admit no device.
-    fn derive_changes(&self, other: &Self) -> DerivedChanges {
+    /// Unless `uses_lost_shops`, these are only the keys that `other` shows to a client without copies.
+    fn derive_changes(&self, other: &Self, uses_lost_shops: bool) -> DerivedChanges {
         let (branch, other_branch) = (self.get_branch(), other.get_branch());
         if other.signature == self.signature {
             DerivedChanges::default()
@@ -149,15 +150,18 @@ impl VerifiedInventory {
         } else {
             let mut derived =
                 branch.find_lost_enrollments(&self.lost_shops, other_branch, &other.claims);
-            let changes = other_branch.iter_changes().chain(other.lost_shops.iter_changes());
-            derived.revoked_keys.extend(self.lost_shops.list_replaced_keys(branch, changes));
+            let empty = LostShops::default();
+            let [lost_shops, other_lost_shops] =
+                [self, other].map(|it| if uses_lost_shops { &it.lost_shops } else { &empty });
+            let changes = other_branch.iter_changes().chain(other_lost_shops.iter_changes());
+            derived.revoked_keys.extend(lost_shops.list_replaced_keys(branch, changes));
             derived
         }
     }
 
     /// Adds the result of [`derive_changes`](Self::derive_changes), and returns whether there is any.
     pub(super) fn add_derived_changes(&mut self, other: &Self) -> bool {
-        let changes = self.derive_changes(other);
+        let changes = self.derive_changes(other, true);
         let mut lost_shops = std::mem::take(&mut self.lost_shops);
         lost_shops.add_changes(self.get_branch(), changes.iter_changes());
         self.lost_shops = lost_shops;
@@ -172,7 +176,7 @@ impl VerifiedInventory {
         {
             return false;
         }
-        let derived = self.derive_changes(other);
+        let derived = self.derive_changes(other, false);
         !self.lost_revocations.is_disjoint(&derived.revoked_keys)
             || self.lost_shops.has_any_change(derived.iter_changes())
             || (other.count_rotations() == self.count_rotations()

@@ -12,9 +12,9 @@ use crate::store::{copy_files, has_shop_count};
 const INVENTORY_FILE: &str = "store/state/inventory";
 /// The bytes of an inventory's signature record with no rotation: format, chain, sequence, signature.
 const SIGNATURE_RECORD_BYTES: usize = 1 + 1 + 6 + 64;
-/// The log of changes that follows it, after one import: three parts, two runs, the history of
+/// The log of changes that follows it, after one import: three parts, three runs, the history of
 /// tokens with two commits, and a signature.
-const LOG_RECORD_BYTES: usize = 1 + 3 * (1 + 1) + 2 * 8 + (4 + 2 * 6) + 64;
+const LOG_RECORD_BYTES: usize = 1 + 3 * (1 + 1) + 3 * 8 + (4 + 2 * 6) + 64;
 
 fn read_bytes(fixture: &Fixture, name: &str) -> Vec<u8> {
     fs::read(fixture.get_path(name)).unwrap_or_default()

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use nestgate_policy::normalize_name;
+use nestgate_policy::lowercase_name;
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
@@ -112,7 +112,7 @@ impl Branch<'_> {
             let token = get_unused_token(shop)?;
             let claim =
                 claims.get(&token.public_key).filter(|it| it.token_key == token.public_key)?;
-            let name = normalize_name(&shop.name);
+            let name = lowercase_name(&shop.name);
             let replacement = self.find_sequence(Part::Token, *indexes.get(&name)?)?;
             let is_unknown = (other.find_sequence(Part::Token, index))
                 .is_some_and(|it| it < replacement && log.tokens.is_unknown(it));
@@ -150,7 +150,7 @@ impl Branch<'_> {
         let indexes = std::cell::LazyCell::new(|| index_names(other.inventory));
         for (index, shop) in self.inventory.shops.iter().enumerate() {
             let Some(token) = get_unused_token(shop) else { continue };
-            let Some(&other_index) = indexes.get(&normalize_name(&shop.name)) else { continue };
+            let Some(&other_index) = indexes.get(&lowercase_name(&shop.name)) else { continue };
             let other_shop = &other.inventory.shops[other_index];
             let sequence = self.get_sequence_limit(Part::Token, index);
             let has_same_key = |claim: &Claim| other_shop.get_key() == Some(claim.device_key);
