@@ -228,10 +228,11 @@ fn build_baseline<'a>(
     repeated_names: &HashSet<&str>,
 ) -> HashMap<&'a str, ShopStatus<'a>> {
     let select_shop = |shop: ShopStatus<'a>| match repeated_names.contains(shop.name) {
-        true => Some(ShopStatus { health: None, level: Some(HealthLevel::Healthy), ..shop }),
-        false => {
-            Some(shop).filter(|it| is_online(it) || (it.level.is_none() && !it.is_listed_offline))
+        true => {
+            let level = Some(HealthLevel::Healthy);
+            Some(ShopStatus { health: None, level, is_listed_offline: false, ..shop })
         }
+        false => Some(shop).filter(|it| is_online(it) || it.level.is_none()),
     };
     let shops = shops.into_iter().filter(|shop| shop.has_connected).filter_map(select_shop);
     shops.map(|shop| (shop.name, shop)).collect()
@@ -288,7 +289,7 @@ pub(super) fn get_next_version(current: &SignedPolicy) -> PolicyVersion {
 
 struct Watch<'a> {
     version: PolicyVersion,
-    /// The watched shops, as they were before the push.
+    /// The watched shops, as they were before the push. One does not count while `is_listed_offline`.
     baseline: HashMap<&'a str, ShopStatus<'a>>,
     canary_names: HashSet<&'a str>,
     allow_denials: bool,
@@ -306,11 +307,21 @@ impl Watch<'_> {
             let is_final = start.elapsed() >= duration;
             let sample = sampler.take_sample();
             let shops = list_shops(&sample);
+            self.record_online_canaries(&shops);
             self.record_earlier_failures(&shops, start.elapsed());
             let reason = self.evaluate_sample(&shops, is_final);
             failed_sample_count = if reason.is_some() { failed_sample_count + 1 } else { 0 };
             if failed_sample_count == REGRESSION_SAMPLE_COUNT || (is_final && reason.is_none()) {
                 return reason;
+            }
+        }
+    }
+
+    /// A canary that one hub listed as offline may have been active on one that did not answer.
+    fn record_online_canaries(&mut self, shops: &[ShopStatus<'_>]) {
+        for shop in shops.iter().filter(|it| self.canary_names.contains(it.name) && is_online(it)) {
+            if let Some(before) = self.baseline.get_mut(shop.name) {
+                before.is_listed_offline = false;
             }
         }
     }
@@ -337,7 +348,8 @@ impl Watch<'_> {
             Some(format!("{} ({})", shop.name, self.find_candidate_effect(shop)?))
         };
         let effects = Vec::from_iter(canaries.filter_map(describe_shop));
-        let shops = shops.iter().filter(|shop| self.baseline.contains_key(shop.name));
+        let is_watched = |name| self.baseline.get(name).is_some_and(|it| !it.is_listed_offline);
+        let shops = shops.iter().filter(|shop| is_watched(shop.name));
         let (canaries, others): (Vec<_>, Vec<_>) =
             shops.partition(|shop| self.canary_names.contains(shop.name));
         let [regressions, other_regressions] = [&canaries, &others].map(|group| -> Vec<_> {
@@ -462,6 +474,26 @@ mod tests {
                 earlier_failures: HashMap::new(),
             };
             assert_eq!(watch.evaluate_sample(&[shop()], true).is_some(), expected, "{fault}");
+        }
+    }
+
+    #[test]
+    fn canary_that_was_listed_offline_counts_once_it_is_online() {
+        for (fault, expected) in [(Fault::Offline, false), (Fault::NoConnector, true)] {
+            let before =
+                ShopStatus { has_connected: true, is_listed_offline: true, ..Default::default() };
+            let mut watch = Watch {
+                version: PolicyVersion(2),
+                baseline: build_baseline(vec![before], &HashSet::new()),
+                canary_names: HashSet::from([""]),
+                allow_denials: false,
+                earlier_failures: HashMap::new(),
+            };
+            let health = ShopHealth { faults: vec![fault], ..Default::default() };
+            let level = Some(health.get_level());
+            let shops = [ShopStatus { health: Some(&health), level, ..Default::default() }];
+            watch.record_online_canaries(&shops);
+            assert_eq!(watch.evaluate_sample(&shops, false).is_some(), expected, "{fault}");
         }
     }
 
