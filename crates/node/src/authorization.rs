@@ -117,8 +117,7 @@ impl FlowKey {
             return None;
         }
         let flow = self.build_descriptor(is_from_shop);
-        let lan = ShopLan { group: &shop.group, prefixes: &shop.prefixes };
-        let authorize = |remote| policy.authorize(lan, remote, &flow).ok();
+        let authorize = |remote| policy.authorize(get_lan(shop), remote, &flow).ok();
         let address = flow.service_address.ip();
         if let Some(record) = roster.and_then(|roster| roster.find_by_address(address)) {
             return authorize(Remote::Shop(Some(record.into())));
@@ -127,10 +126,7 @@ impl FlowKey {
             // The shop is pending or revoked. A service's prefix can cover it, but does not lead to it.
             return None;
         }
-        let authorize_between_shops = || {
-            let is_in_ranges = shop.shop_ranges.iter().any(|range| range.contains(&address));
-            is_in_ranges.then(|| authorize(Remote::Shop(None)))?
-        };
+        let authorize_between_shops = || decide_between_shops(policy, shop, &flow);
         // The ranges and a service's prefixes can overlap. The connector knows which end it is, and
         // sets `opener_group` for a shop.
         match self.opener_group.filter(|_| !flow.opened_by_shop) {
@@ -154,12 +150,33 @@ impl FlowKey {
             self.decide(policy, shop, roster, is_from_shop)?;
         // These flows have no service address, so a connector of any permitted service carries them.
         let is_forward = !is_from_shop && self.tuple.source.ip().is_unspecified();
-        let has_no_service = is_forward || is_between_shops;
+        // A shop cannot tell another shop's routed packet from one of a service that covers its source.
+        let can_be_between_shops = || {
+            roster.is_none()
+                && decide_between_shops(policy, shop, &self.build_descriptor(is_from_shop))
+                    .is_some()
+        };
+        let has_no_service = || is_forward || is_between_shops || can_be_between_shops();
         let is_member = policy.services().iter().enumerate().any(|(index, candidate)| {
-            (index == service || (has_no_service && policy.is_service_allowed(&shop.group, index)))
-                && candidate.connectors.iter().any(|name| name == connector)
+            candidate.connectors.iter().any(|name| name == connector)
+                && (index == service
+                    || (policy.is_service_allowed(&shop.group, index) && has_no_service()))
         });
         let early_accept = rule.is_some_and(|index| policy.document().rules[index].early_accept);
         is_member.then_some(FlowProfile { class, realtime, early_accept })
     }
+}
+
+fn get_lan(shop: &ShopProfile) -> ShopLan<'_> {
+    ShopLan { group: &shop.group, prefixes: &shop.prefixes }
+}
+
+/// A shop's decision about `flow`, if its far end is another shop.
+fn decide_between_shops(
+    policy: &Policy,
+    shop: &ShopProfile,
+    flow: &FlowDescriptor,
+) -> Option<Decision> {
+    let is_in_ranges = shop.shop_ranges.iter().any(|it| it.contains(&flow.service_address.ip()));
+    is_in_ranges.then(|| policy.authorize(get_lan(shop), Remote::Shop(None), flow).ok())?
 }

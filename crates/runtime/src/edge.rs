@@ -232,11 +232,14 @@ impl EdgeSockets {
         flow: FlowHandle,
         tuple: FlowTuple,
     ) -> Result<(), ResetReason> {
-        let needs_port = !self.options.is_source_preserved(tuple);
+        // Replies must come from the address to which the application sends.
+        let preserves_source = self.options.is_source_preserved(tuple)
+            || (self.options.is_intercepting && edge.is_reply_flow(get_time(), flow));
+        let needs_port = !preserves_source;
         if needs_port && !self.udp_ports.has_headroom(edge, flow, PortSpace::Udp) {
             return Err(ResetReason::LimitReached);
         }
-        self.datagrams.connect(&self.registry, flow, tuple).map_err(|error| {
+        self.datagrams.connect(&self.registry, flow, tuple, preserves_source).map_err(|error| {
             debug!(destination = %tuple.destination, %error, "cannot connect");
             // A UDP socket that finds no free port gets `EAGAIN`.
             let is_limit = error.kind() == io::ErrorKind::WouldBlock

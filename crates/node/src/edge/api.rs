@@ -161,6 +161,11 @@ pub trait Edge: Gateway {
         false
     }
 
+    /// Whether a datagram flow that the far gateway has opened continues one of the local application.
+    fn is_reply_flow(&self, _now: Timestamp, _flow: FlowHandle) -> bool {
+        false
+    }
+
     /// Tells the far application of a datagram flow that the local application's port is closed.
     fn report_closed_port(&mut self, _now: Timestamp, _flow: FlowHandle) {}
 

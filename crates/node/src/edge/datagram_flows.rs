@@ -13,8 +13,8 @@ use super::SessionTable;
 use super::routed::is_earlier_rule;
 use super::tracker::{TrackedFlow, TrackingKey};
 use crate::authorization::FlowKey;
-use crate::packet::reverse_tuple;
-use crate::{Event, FlowRequest, PacketHeaders};
+use crate::packet::{UnreachableCode, reverse_tuple};
+use crate::{Event, FlowHandle, FlowRequest, PacketHeaders};
 
 /// After the opening of a real-time flow, the far gateway can still route its datagrams for this
 /// long. It is the longest time for which a routed packet is held.
@@ -44,6 +44,10 @@ impl<State> SessionTable<State> {
             else {
                 self.check_denied_packet(now, index, &headers, is_local);
                 self.refresh_denied_flow(now, shop, &headers, is_from_shop);
+                // The shop reports the flow's datagrams only as undelivered.
+                if !is_local && shop.is_some() && self.policy.is_some() {
+                    self.send_flow_error(now, index, tuple, UnreachableCode::Prohibited);
+                }
                 return None;
             };
             key = FlowKey { opener_group: opener_group.or(packet.key.opener_group), ..packet.key };
@@ -87,6 +91,18 @@ impl<State> SessionTable<State> {
             };
             self.record_flow(index, key, is_local, flow);
         }
+    }
+
+    /// See [`Edge::is_reply_flow`](crate::Edge::is_reply_flow).
+    pub(crate) fn is_reply_flow(&self, now: Timestamp, flow: FlowHandle) -> bool {
+        let find_tracked_flow = || {
+            let (index, id) = *self.flows.get(&flow)?;
+            let opening = self.peers[index].session.flows.get_opening(id)?;
+            let key = TrackingKey::new(Protocol::UDP, opening.tuple, self.is_from_shop(false));
+            is_tracked_opening(&opening)
+                .then(|| self.routed.find_flow(now, self.get_shop_id(index), &key))?
+        };
+        find_tracked_flow().is_some_and(|it| it.opened_by_shop == self.is_from_shop(true))
     }
 
     /// Tracks a flow of the previous process, unless its state says how that flow was opened.

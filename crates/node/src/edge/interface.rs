@@ -298,6 +298,10 @@ impl<Role: EdgeRole> Edge for Role {
         self.get_sessions().has_routed_flow(now, headers)
     }
 
+    fn is_reply_flow(&self, now: Timestamp, flow: FlowHandle) -> bool {
+        self.get_sessions().is_reply_flow(now, flow)
+    }
+
     fn report_closed_port(&mut self, now: Timestamp, flow: FlowHandle) {
         self.get_sessions_mut().report_closed_port(now, flow);
     }

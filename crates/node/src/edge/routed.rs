@@ -99,6 +99,13 @@ pub(crate) struct RoutedPacket {
     flow: Option<TrackedFlow>,
 }
 
+impl RoutedPacket {
+    /// The far gateway of its flow's previous packet.
+    pub(crate) fn get_previous_peer(&self) -> Option<GatewayId> {
+        self.flow.map(|flow| flow.peer)
+    }
+}
+
 impl From<FlowRequest> for PacketHeaders {
     fn from(FlowRequest { tuple, dscp, .. }: FlowRequest) -> Self {
         Self {
@@ -136,12 +143,22 @@ impl<State> SessionTable<State> {
         shop.is_some_and(|shop| self.is_tracked(now, shop.key.derive_id(), headers))
     }
 
-    /// Sends the opener of `flow` a port-unreachable error that quotes an empty datagram. The client
-    /// of a forward has no address to which it could go.
+    /// Sends the opener of `flow` a port-unreachable error. The client of a forward has no address to
+    /// which it could go.
     pub(crate) fn report_closed_port(&mut self, now: Timestamp, flow: FlowHandle) -> Option<()> {
         let (index, id) = *self.flows.get(&flow)?;
-        let FlowTuple { source, destination } =
-            self.peers[index].session.flows.get_opening(id)?.tuple;
+        let tuple = self.peers[index].session.flows.get_opening(id)?.tuple;
+        self.send_flow_error(now, index, tuple, UnreachableCode::Port)
+    }
+
+    /// Sends the source of a datagram flow an error with `code` that quotes an empty datagram.
+    pub(super) fn send_flow_error(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        FlowTuple { source, destination }: FlowTuple,
+        code: UnreachableCode,
+    ) -> Option<()> {
         let builder = match (source.ip(), destination.ip()) {
             (from, _) if from.is_unspecified() => return None,
             (IpAddr::V4(from), IpAddr::V4(to)) => {
@@ -154,7 +171,7 @@ impl<State> SessionTable<State> {
         };
         let mut quote = Vec::new();
         builder.udp(source.port(), destination.port()).write(&mut quote, &[]).ok()?;
-        self.send_error(now, index, &PacketHeaders::parse(&quote)?, &quote, UnreachableCode::Port);
+        self.send_error(now, index, &PacketHeaders::parse(&quote)?, &quote, code);
         Some(())
     }
 

@@ -1,10 +1,11 @@
 //! The shop's part of the [`Edge`](crate::Edge) interface.
 
-use nestgate_wire::{Attachment, Timestamp};
+use nestgate_wire::{Attachment, GatewayId, Timestamp};
 
 use super::{ConnectorView, Shop};
 use crate::authorization::FlowKey;
 use crate::edge::{EdgeRole, RoutedPacket, SessionTable};
+use crate::message::ConnectorState;
 use crate::policy_agent::PolicyAgent;
 use crate::{EdgeState, PacketHeaders, Refusal};
 
@@ -50,11 +51,12 @@ impl EdgeRole for Shop {
         let packet =
             packet.ok_or_else(|| self.record_denial(now, &FlowKey::from_packet(headers)))?;
         // Only the connector that carried the opener's packets knows that a reply is one.
-        let has_path =
-            |index: &usize| self.sessions.peers[*index].session.get_routes().control.is_some();
-        let index = match packet.peer.and_then(|id| self.sessions.find_index(id)).filter(has_path) {
+        let index = match packet.peer.and_then(|id| self.find_session_with_path(id)) {
             Some(index) => index,
-            None => self.find_session(now, &packet.key)?,
+            None => {
+                let current = self.find_session(now, &packet.key)?;
+                self.find_previous_session(&packet, current).unwrap_or(current)
+            }
         };
         // A packet that finds no path does not end the session's idle state.
         self.sessions.peers[index].state.used_at = Some(now);
@@ -94,5 +96,24 @@ impl EdgeRole for Shop {
                 *applies_at = now;
             }
         }
+    }
+}
+
+impl Shop {
+    fn find_session_with_path(&self, connector: GatewayId) -> Option<usize> {
+        let index = self.sessions.find_index(connector);
+        index.filter(|&index| self.sessions.peers[index].session.get_routes().control.is_some())
+    }
+
+    /// The session other than `current` that has carried the routed flow of `packet`, while its connector
+    /// works. Another connector could translate the flow to another address.
+    fn find_previous_session(&self, packet: &RoutedPacket, current: usize) -> Option<usize> {
+        let connector = packet.get_previous_peer().filter(|_| !packet.is_realtime)?;
+        let index = self.find_session_with_path(connector).filter(|&index| index != current)?;
+        let peer = &self.sessions.peers[index];
+        let state = self.find_session_link(peer)?.find_report(connector)?.state;
+        let is_working =
+            state == ConnectorState::Up && !self.services.unresponsive.contains(&connector);
+        (is_working && self.sessions.authorize(index, &packet.key, true).is_some()).then_some(index)
     }
 }

@@ -30,7 +30,7 @@ use self::order::ArrivalOrder;
 use super::backlog_barrier::BacklogBarrier;
 use super::dispatch::Origin;
 use super::neighbor::Neighbors;
-use super::raw::{RawSockets, set_error_reporting};
+use super::raw::{RawSockets, permit_fragmentation, set_error_reporting};
 use super::{Ingress, SocketOptions};
 use crate::clock::{WallClock, get_time};
 use crate::event_source::{Source, register_source};
@@ -204,6 +204,7 @@ impl Datagrams {
         })?;
         if let Ingress::Forward { .. } = ingress {
             crate::intercept::register_forward(&socket)?;
+            permit_fragmentation(&socket)?;
         }
         let port = to_ip_address(&socket.local_addr()?)?.port();
         Ok((self.insert_socket(registry, socket, Some(ingress))?, port))
@@ -303,14 +304,16 @@ impl Datagrams {
         registry: &Registry,
         flow: FlowHandle,
         tuple: FlowTuple,
+        preserves_source: bool,
     ) -> io::Result<()> {
         let application = tuple.destination;
-        if self.options.is_source_preserved(tuple) {
+        if preserves_source {
             self.insert_flow(flow, Addresses { application, gateway: tuple.source }, Route::Raw);
             return Ok(());
         }
         let socket = create_socket(application.ip(), Type::DGRAM, None, self.options.get_mark())?;
         configure_datagram_socket(&socket, application)?;
+        permit_fragmentation(&socket)?;
         socket.connect(&application.into())?;
         let gateway = to_ip_address(&socket.local_addr()?)?;
         let route = Route::Connected(self.insert_socket(registry, Arc::new(socket), None)?);

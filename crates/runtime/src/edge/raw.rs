@@ -250,13 +250,18 @@ pub(super) fn set_error_reporting(
     set_option(socket, level, name, is_enabled.into())
 }
 
+/// Clears DF in the IPv4 packets of `socket`. The sender of a proxied datagram has not set it here, and
+/// would not get a packet-too-big error for its own packet.
+pub(super) fn permit_fragmentation(socket: &Socket) -> io::Result<()> {
+    set_option(socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DONT)
+}
+
 fn open_udp_socket(loopback: IpAddr, protocol: Protocol) -> io::Result<Socket> {
     let socket = open_raw_socket(loopback, protocol, Some(REPLY_MARK))?;
     set_transparent(&socket, loopback)?;
     set_error_reporting(&socket, loopback, true)?;
     if loopback.is_ipv4() {
-        // A packet-too-big error would go to the preserved source, which has not set DF here.
-        set_option(&socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DONT)?;
+        permit_fragmentation(&socket)?;
     }
     // The kernel would clone every received UDP packet for an unbound raw socket.
     socket.bind(&SocketAddr::new(loopback, 0).into())?;
