@@ -16,5 +16,5 @@ and hosted shops. Each row is one run. `fleet-thin` had 6 hubs, 12 shop processe
 | 1,050 shops | 1,624 | 146 | 97.0 | void: the harness was 19 ms late |
 
 No run collapsed, reset a flow or lost a byte. Both runs of seed 41 had the most steal time; the miss of voice there is not
-traced. Invariant 3 has [a probable cause in the lab](bug-hosted-shop-misroutes-answers.md). The 54 and 8 violations of
-invariant 5 in the same two runs are not traced.
+traced. The violations of invariants 3 and 5 [were the lab's](bug-hosted-shop-misroutes-answers.md), by a reproduction with
+30 shops.

@@ -211,10 +211,11 @@ impl Application {
         }
     }
 
-    /// Takes the UDP payload that an ICMP error quotes, of which 32 bytes suffice.
+    /// Takes the UDP payload that an ICMP error quotes, of which 32 bytes suffice. The servers beside
+    /// all connectors share one address, so one can get the error for another's datagram.
     pub fn handle_datagram_error(&mut self, time: Timestamp, quoted_payload: &[u8]) {
         if let Some(header) = DatagramHeader::parse(quoted_payload)
-            && self.datagram_endpoints.contains_key(&header.flow)
+            && self.state.is_local(header.flow)
             && header.sequence != datagram::ANNOUNCEMENT_SEQUENCE
         {
             let event = ApplicationEvent::DatagramError { sequence: header.sequence, time };

@@ -331,3 +331,17 @@ fn payload_bytes_are_evenly_distributed() {
     assert_eq!(Pattern(1).find_mismatch(1003, &payload[1000..]), None);
     assert!(Pattern(2).find_mismatch(3, &payload).is_some());
 }
+
+#[test]
+fn server_records_the_error_for_a_datagram_of_another_connectors_server() {
+    let plan = create_plan(include_str!("../../../../scenarios/reference-shop.toml"));
+    let flow = plan.flows.iter().position(|it| it.service == Service::Realtime).unwrap();
+    let (sent_at, direction, mut payload) = (Timestamp::ZERO, Direction::Down, [0; 64]);
+    DatagramHeader { flow, sequence: 7, sent_at, direction, sender: 0 }
+        .write_datagram(&plan, &mut payload);
+    let mut server = Application::new_datacenter(plan, 1, 1, 2);
+    server.handle_datagram_error(sent_at, &payload);
+    let expected = ApplicationEvent::DatagramError { sequence: 7, time: sent_at };
+    let records: Vec<_> = server.drain_records().collect();
+    assert!(matches!(&records[..], [Record::Application { event, .. }] if *event == expected));
+}
