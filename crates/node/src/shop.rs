@@ -11,6 +11,7 @@ mod hub_names;
 mod hub_poll;
 mod hub_pool;
 mod hub_probe;
+mod hub_queue;
 mod hub_routes;
 mod keepalive;
 mod observation;

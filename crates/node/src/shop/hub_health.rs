@@ -10,8 +10,11 @@ use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{Attachment, Class, GatewayId, MAX_PATHS, Timestamp};
 use rand::RngExt;
 
-use super::hub_link::{HubLink, ImpairmentRecord};
+use super::hub_link::{HubLink, HubState, ImpairmentRecord};
 use super::hub_probe::{PairedProbe, Verdict};
+use super::hub_queue::{
+    HubQueues, MAX_QUEUE_DELAY, compute_queue_delay, get_signal, has_longer_queue,
+};
 use super::{ConnectorView, Shop};
 use crate::bare_probe::encode_probe;
 use crate::edge::Peer;
@@ -29,8 +32,6 @@ const MIN_OVERLOADED_LOSS: f32 = 0.4;
 const STALL_BACKOFF: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(32);
 /// The same for the tests that a long path starts without any loss.
 const EARLY_BACKOFF: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(256);
-/// A longer queue, in seconds, explains the loss, and probes would add to it.
-const MAX_QUEUE_DELAY: f32 = 0.040;
 /// For this long after an outage, probes would fill the initial window of a new TCP connection, and
 /// so delay the feedback that resumes the flows.
 const TCP_START_TIME: Duration = Duration::from_secs(3);
@@ -59,6 +60,7 @@ pub(super) struct HubHealth {
     /// Whether [`Self::plan_early_test`] has not run since the latest change of hub, and its result.
     is_hub_new: bool,
     needs_early_test: bool,
+    queues: HubQueues,
 }
 
 /// An exponential backoff between tests.
@@ -233,6 +235,7 @@ impl Shop {
     /// Starts or continues a test, and returns when to call again.
     pub(super) fn test_hubs(&mut self, now: Timestamp) -> Timestamp {
         self.expire_untestable_records(now);
+        self.record_queues(now);
         // A test ends with its reference, and the retest of another hub gives way to the active one's.
         let running = self.hub_health.running.take().filter(|RunningTest { test, .. }| {
             self.hubs.find_link(test.get_reference_hub()).is_some_and(HubLink::is_healthy)
@@ -283,6 +286,27 @@ impl Shop {
             return Timestamp::MAX;
         }
         self.hub_health.running.insert(RunningTest { test, connector, path }).test.poll_timeout()
+    }
+
+    fn record_queues(&mut self, now: Timestamp) {
+        let link = self.get_active_hub().and_then(|hub| self.hubs.find_link(hub));
+        // The shops of a full hub leave it gradually.
+        let link = link.filter(|link| link.get_state() != HubState::Full && !link.is_saturated());
+        for uplink in 0..MAX_PATHS {
+            let signal = link.map(|link| get_signal(now, link, uplink)).unwrap_or_default();
+            self.hub_health.queues.record_signal(now, uplink, &signal);
+        }
+    }
+
+    /// An uplink whose path to the active hub has a standing queue, and that to `reference` none.
+    fn find_hub_queue(&self, now: Timestamp, reference: GatewayId) -> Option<usize> {
+        let active = self.hubs.find_link(self.get_active_hub()?)?;
+        let mut paths = self.hubs.find_link(reference)?.dialer.tunnel.as_ref()?.iter_paths();
+        let (uplink, _) = paths.find(|&(uplink, path)| {
+            active.is_path_up(uplink)
+                && self.hub_health.queues.is_queue_at_hub(now, uplink, &path.get_signal(now))
+        })?;
+        Some(uplink)
     }
 
     /// A retest needs an uplink that reaches both hubs. Without one, a finding would last for good.
@@ -346,7 +370,12 @@ impl Shop {
             let find_standby = || self.hubs.find_standby(active, peer.id);
             let has_new_reference =
                 health.lossy_reference.is_some_and(|hub| find_standby() != Some(hub));
-            let is_due = health.is_test_due(now, peer, has_new_reference);
+            let has_hub_queue = || {
+                health.queues.has_queue()
+                    && now >= health.loss_backoff.ends_at.max(health.stall_backoff.ends_at)
+                    && find_standby().and_then(|hub| self.find_hub_queue(now, hub)).is_some()
+            };
+            let is_due = health.is_test_due(now, peer, has_new_reference) || has_hub_queue();
             is_due.then(|| self.plan_test(now, peer.id, active, find_standby()?))?
         })
     }
@@ -357,8 +386,13 @@ impl Shop {
         let link = self.hubs.links.iter().find(|link| {
             let is_due = match link.impairment_record {
                 Some(record) => now >= record.retest_at,
-                // The failover is about to return to this hub, and loss may have caused its failure.
-                None => link.is_untested_since_failure && link.has_uplink_missing_at(active_link),
+                // The failover is about to return to this hub, and loss or delay may have caused its
+                // failure.
+                None => {
+                    link.is_untested_since_failure
+                        && (link.has_uplink_missing_at(active_link)
+                            || has_longer_queue(now, link, active_link))
+                }
             };
             link.is_healthy() && is_due
         })?;
@@ -397,12 +431,14 @@ impl Shop {
                 link.and_then(|link| link.dialer.get_path(path)).is_some_and(Path::is_up)
             })
         };
-        let path = std::iter::once(control).chain(0..MAX_PATHS).find(reaches_both)?;
+        let is_active = self.get_active_hub() == Some(tested);
+        let hub_queue = self.find_hub_queue(now, reference).filter(|_| is_active);
+        let path = hub_queue.into_iter().chain([control]).chain(0..MAX_PATHS).find(reaches_both)?;
         let signal = session.get_signal(path);
-        let queue_delay = signal.queue_delay.max(signal.return_queue_delay) - signal.jitter;
+        let is_uplink_full = hub_queue.is_none() && compute_queue_delay(signal) >= MAX_QUEUE_DELAY;
         let recovered_at = self.hubs.find_link(tested)?.get_change_time();
         let is_starting = signal.is_reliable && now < recovered_at + TCP_START_TIME;
-        (queue_delay < MAX_QUEUE_DELAY && !is_starting).then(|| {
+        (!is_uplink_full && !is_starting).then(|| {
             let test = PairedProbe::new(tested, reference, (now.as_micros() / 1000) as u32);
             RunningTest { test, connector, path }
         })
