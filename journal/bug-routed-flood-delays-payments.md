@@ -1,0 +1,22 @@
+# A flood of routed UDP delays new and passed payments
+
+Found by an independent model tester: `journey-6` and `journey-8`. Both are open, and `23df9d0` has shorter delays.
+
+## Symptom
+
+A gateway with a tenth of a core gets 250 Mbit/s of routed UDP. At a shop, 42 of 50 new payments take over 1 s, and 9 over 10 s.
+At a connector, a payment whose segments it passes to another stalls for 7 to 16 s.
+
+## Cause
+
+By reading. SYNs, and segments without a local socket, reach a worker through its TUN device. That has one queue for all classes,
+which overflows, and the sender's TCP backs off.
+
+## Rejected fixes
+
+None was coded. TCP needs a TUN device or queue of its own, which changes the routes, their restoration and the handover.
+A fixed rate limit in the kernel's rules would drop routed packets on hosts that can carry them.
+
+## Tests
+
+Both cases, which are marked as open.
