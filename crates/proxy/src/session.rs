@@ -97,6 +97,8 @@ struct PeerState {
     routed_receipts: ReceiptLog,
     /// The delivered datagrams for which no error has been sent on the control flow.
     error_credit: u16,
+    /// Until then, the reliable errors for routed datagrams have used up their rate.
+    routed_errors_until: Timestamp,
     early_datagrams: Vec<(ApplicationHeader, Bytes)>,
     /// Stream bytes received since the last report.
     unreported_bytes: u64,
@@ -373,8 +375,9 @@ impl Session {
     /// Records that a received datagram was delivered, or had expired.
     pub fn confirm_datagram(&mut self, sequence: u64, expired: bool) {
         self.peer.receipts.record(sequence, expired);
-        self.peer.error_credit =
-            (self.peer.error_credit + u16::from(!expired)).min(routed::MAX_ERROR_CREDIT);
+        if !expired {
+            self.add_error_credit();
+        }
     }
 
     /// Queues a valid IP packet of at most [`ROUTED_MTU`](crate::ROUTED_MTU) bytes.
@@ -642,6 +645,7 @@ impl Session {
                     DatagramHeader::Routed { number } => {
                         if number != 0 {
                             self.peer.routed_receipts.record(number.into(), false);
+                            self.add_error_credit();
                         }
                         self.flows.events.push_back(SessionEvent::Routed(payload))
                     }

@@ -661,6 +661,26 @@ fn every_routed_datagram_of_a_flood_is_delivered_or_refused() {
 }
 
 #[test]
+fn errors_for_routed_datagrams_survive_an_outage_and_have_a_rate_limit() {
+    for (datagram_count, expected_count) in [(0, 0), (20, 20), (150, 100)] {
+        let mut pair = Pair::new();
+        for number in 0..datagram_count {
+            let packet = build_udp_packet(number, 100);
+            pair.sessions[SHOP].send_routed(pair.now, Class::Bulk, 1, &packet).unwrap();
+            pair.run_for(5, |_, _| false);
+        }
+        pair.run_for(100, |_, _| false);
+        pair.routed_packets[0].clear();
+        let (now, connector) = (pair.now, &mut pair.sessions[CONNECTOR]);
+        let accepted = (0..200).filter(|_| connector.send_routed_error(now, &[0x45; 56]));
+        assert_eq!(accepted.count(), expected_count);
+        pair.run_for(300, |_, _| true);
+        pair.run_for(3000, |_, _| false);
+        assert_eq!(pair.routed_packets[0].len(), expected_count);
+    }
+}
+
+#[test]
 fn new_process_confirms_the_datagrams_that_its_predecessor_delivered() {
     let mut pair = Pair::new();
     let address = "192.0.2.1:1".parse().unwrap();

@@ -283,13 +283,16 @@ impl<State> SessionTable<State> {
         self.record_sent_packet(now, &routed.key, class, packet);
         // The first hop between two shops confirms a datagram before the second hop can lose it.
         let is_second_hop_error = routed.kind == PacketKind::Error
-            && routed.flow.is_some_and(|flow| flow.is_proxied)
+            && routed.key.protocol == Protocol::UDP
             && self
                 .roster
                 .as_ref()
                 .is_some_and(|it| it.find_by_address(routed.key.tuple.source.ip()).is_some());
-        if is_second_hop_error
-            && self.update(index, |peer| peer.session.send_datagram_error(packet))
+        if let Some(flow) = routed.flow.filter(|_| is_second_hop_error)
+            && self.update(index, |peer| match flow.is_proxied {
+                true => peer.session.send_datagram_error(packet),
+                false => peer.session.send_routed_error(now, packet),
+            })
         {
             return Ok(());
         }

@@ -1,5 +1,7 @@
 //! The routed packets of a session that will not arrive: lost, stalled or withdrawn ones.
 
+use std::time::Duration;
+
 use nestgate_wire::{Class, Timestamp};
 
 use super::Session;
@@ -13,9 +15,28 @@ const MAX_ERROR_LENGTH: usize = 576;
 /// Errors leave the control flow alone while it has this many unsent bytes, as it precedes voice.
 const MAX_ERROR_BACKLOG: usize = 32 << 10;
 /// The most errors in a row: one for each datagram of 2 s of video at 20 Mbit/s.
-pub(super) const MAX_ERROR_CREDIT: u16 = 4096;
+const MAX_ERROR_CREDIT: u16 = 4096;
+/// Limits the reliable errors for routed datagrams to 200 a second, with bursts of 100. A flood of
+/// bulk would otherwise cause as many errors that precede voice.
+const ROUTED_ERROR_INTERVAL: Duration = Duration::from_millis(5);
+const ROUTED_ERROR_BURST: Duration = Duration::from_millis(500);
 
 impl Session {
+    /// Permits one reliable error, for a datagram that a receipt will call delivered.
+    pub(super) fn add_error_credit(&mut self) {
+        self.peer.error_credit = (self.peer.error_credit + 1).min(MAX_ERROR_CREDIT);
+    }
+
+    /// Like [`send_datagram_error`](Self::send_datagram_error), for a routed datagram.
+    pub fn send_routed_error(&mut self, now: Timestamp, packet: &[u8]) -> bool {
+        let until = self.peer.routed_errors_until.max(now) + ROUTED_ERROR_INTERVAL;
+        let is_accepted = until <= now + ROUTED_ERROR_BURST && self.send_datagram_error(packet);
+        if is_accepted {
+            self.peer.routed_errors_until = until;
+        }
+        is_accepted
+    }
+
     /// Sends an ICMP error for one of the peer's delivered datagrams reliably, if the limits allow.
     /// Returns whether it did. The peer takes it as a routed packet.
     pub fn send_datagram_error(&mut self, packet: &[u8]) -> bool {
