@@ -42,6 +42,8 @@ struct VoiceFlow {
     tuple: FlowTuple,
     call: Option<Call>,
     previous: Option<CallQuality>,
+    /// The far gateway's datagrams that arrived in the present interval. The expired ones count as lost.
+    received: Totals,
 }
 
 impl CallTable {
@@ -53,9 +55,11 @@ impl CallTable {
         is_upstream: bool,
         tuple: FlowTuple,
     ) {
-        let shop = shop.to_owned();
-        self.flows
-            .insert(flow, VoiceFlow { peer, shop, is_upstream, tuple, call: None, previous: None });
+        let (shop, received) = (shop.to_owned(), Totals::default());
+        self.flows.insert(
+            flow,
+            VoiceFlow { peer, shop, is_upstream, tuple, call: None, previous: None, received },
+        );
     }
 
     /// Counts a datagram from the local application. It ignores flows that are not voice.
@@ -86,12 +90,19 @@ impl CallTable {
         }
     }
 
-    /// Whether the flow's call has lost 2% of its datagrams in the present interval.
+    /// Counts a datagram from the far gateway. It ignores flows that are not voice.
+    pub(super) fn record_arrival(&mut self, flow: FlowHandle, is_expired: bool) {
+        if let Some(VoiceFlow { received, .. }) = self.flows.get_mut(&flow) {
+            received.datagram_count += 1;
+            received.lost_count += u32::from(is_expired);
+        }
+    }
+
+    /// Whether, in the present interval, the flow's call has lost 2% of the datagrams that this
+    /// gateway sent, or 2% of those that it received had expired.
     pub(super) fn is_lossy(&self, flow: FlowHandle) -> bool {
-        let call = self.flows.get(&flow).and_then(|flow| flow.call.as_ref());
-        call.is_some_and(|Call { interval, .. }| {
-            interval.datagram_count >= MIN_DATAGRAM_COUNT
-                && 50 * interval.lost_count > interval.datagram_count
+        self.flows.get(&flow).is_some_and(|flow| {
+            flow.received.is_lossy() || flow.call.as_ref().is_some_and(|it| it.interval.is_lossy())
         })
     }
 
@@ -113,6 +124,7 @@ impl CallTable {
         }
         self.scored_at = now;
         for flow in self.flows.values_mut() {
+            flow.received = Totals::default();
             match &mut flow.call {
                 Some(call) if now - call.sent_at >= CALL_TIMEOUT => {
                     flow.end_call(now, &mut self.unreported)
@@ -224,6 +236,10 @@ impl Totals {
         (100.0 * self.lost_count as f32 / self.datagram_count as f32).min(100.0)
     }
 
+    fn is_lossy(self) -> bool {
+        self.datagram_count >= MIN_DATAGRAM_COUNT && self.lost_count > self.datagram_count / 50
+    }
+
     fn get_mean_rtt_ms(self) -> f32 {
         self.rtt_sum_ms / self.sample_count.max(1) as f32
     }
@@ -255,6 +271,22 @@ mod tests {
         {
             let mos = estimate_mos(rtt_ms, loss_pct);
             assert!((mos - expected).abs() < 0.01, "{rtt_ms} ms and {loss_pct}% give {mos}");
+        }
+    }
+
+    #[test]
+    fn call_is_lossy_while_over_two_percent_of_its_received_datagrams_expire() {
+        let (flow, address) = (FlowHandle(1), "192.0.2.1:5004".parse().unwrap());
+        let tuple = FlowTuple { source: address, destination: address };
+        for (datagram_count, expired_count, expected) in
+            [(49, 49, false), (100, 2, false), (100, 3, true)]
+        {
+            let mut calls = CallTable::default();
+            calls.add_flow(flow, GatewayId(1), "shop", true, tuple);
+            (0..datagram_count).for_each(|index| calls.record_arrival(flow, index < expired_count));
+            assert_eq!(calls.is_lossy(flow), expected, "{expired_count} of {datagram_count}");
+            calls.handle_timeout(Timestamp::ZERO + SCORE_INTERVAL);
+            assert!(!calls.is_lossy(flow));
         }
     }
 

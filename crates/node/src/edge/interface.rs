@@ -268,6 +268,7 @@ impl<Role: EdgeRole> Edge for Role {
     ) {
         if outcome != DatagramOutcome::Lost {
             let expired = outcome == DatagramOutcome::Expired;
+            self.get_sessions_mut().calls.record_arrival(datagram_id.flow, expired);
             self.get_sessions_mut().pass_confirmation(now, datagram_id.flow, |session, _| {
                 session.confirm_datagram(datagram_id.sequence, expired)
             });
