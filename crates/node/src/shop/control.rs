@@ -47,11 +47,11 @@ impl Shop {
         let active = self.get_active_hub();
         let test_at = self.test_hubs(now);
         let connectors = self.list_session_connectors(now);
-        compare_routes(now, &mut self.hubs.links, &connectors);
+        self.failover.permitted_classes = self.list_permitted_classes();
+        compare_routes(now, &mut self.hubs.links, &connectors, &self.failover.permitted_classes);
         let dial_at = self.hubs.update_links(now, active, &mut self.rng);
         self.search_needed_connectors(now);
         self.search_unmetered_hub(now);
-        self.failover.permitted_classes = self.list_permitted_classes();
         if let Some(switch) =
             self.failover.select_hub(now, &mut self.hubs, active, &connectors, &mut self.rng)
         {

@@ -1,7 +1,7 @@
 //! Compares the delays from a shop to its connectors through each of its hubs.
 
 use nestgate_tunnel::Path;
-use nestgate_wire::{GatewayId, MAX_REALTIME_DELAY, Timestamp};
+use nestgate_wire::{Class, GatewayId, MAX_PATHS, MAX_REALTIME_DELAY, Timestamp};
 
 use super::hub_link::{HubLink, SessionConnector};
 
@@ -22,11 +22,13 @@ pub(super) struct RouteComparison {
     slow_since: Option<Timestamp>,
 }
 
-/// Updates [`HubLink::routes`] for the sessions with `connectors`.
+/// Updates [`HubLink::routes`] for the sessions with `connectors`. `permitted_classes` is indexed
+/// by uplink and class.
 pub(super) fn compare_routes(
     now: Timestamp,
     links: &mut [HubLink],
     connectors: &[SessionConnector],
+    permitted_classes: &[[bool; 4]; MAX_PATHS],
 ) {
     for index in 0..links.len() {
         let (link, previous) = (&links[index], links[index].routes);
@@ -36,14 +38,17 @@ pub(super) fn compare_routes(
                 && other.get_impairment().is_none()
         });
         let margin = get_margin(link);
-        let path_rtt = link.get_fastest_rtt().unwrap_or_default().as_secs_f32();
+        let uplinks = select_voice_uplinks(link, permitted_classes);
+        let paths =
+            (0..MAX_PATHS).filter(|&it| uplinks[it]).filter_map(|it| link.dialer.get_path(it));
+        let path_rtt = paths.map(Path::get_base_rtt).min().unwrap_or_default().as_secs_f32();
         let leg_rtt =
             connectors.iter().filter_map(|it| get_leg_rtt(link, it.id)).fold(0.0, f32::max);
         let is_slow = path_rtt + leg_rtt >= MAX_CALL_RTT - margin;
         let slow_since = is_slow.then(|| previous.slow_since.unwrap_or(now));
         let is_slower = slow_since.is_some_and(|since| {
             others.clone().any(|other| {
-                measure_path_rtt(now, link, other, since).is_some_and(|other_rtt| {
+                measure_path_rtt(now, link, other, &uplinks, since).is_some_and(|other_rtt| {
                     is_route_slower((link, path_rtt), (other, other_rtt), connectors)
                 })
             })
@@ -52,6 +57,18 @@ pub(super) fn compare_routes(
             is_slow && leg_rtt >= MIN_GAINS[usize::from(path_rtt >= MAX_CALL_RTT)];
         links[index].routes = RouteComparison { is_slower, needs_replacement, slow_since };
     }
+}
+
+/// For each uplink: whether it reaches `link` and may carry voice. If none does, all that reach it count.
+fn select_voice_uplinks(
+    link: &HubLink,
+    permitted_classes: &[[bool; 4]; MAX_PATHS],
+) -> [bool; MAX_PATHS] {
+    let working: [bool; MAX_PATHS] = std::array::from_fn(|uplink| link.is_path_up(uplink));
+    let permitted = std::array::from_fn(|uplink| {
+        working[uplink] && permitted_classes[uplink][Class::Voice as usize]
+    });
+    if permitted.contains(&true) { permitted } else { working }
 }
 
 /// Whether the first hub is too slow for calls to one of `connectors`, and the second clearly faster.
@@ -82,19 +99,18 @@ fn is_other_faster(mut rtts: impl Iterator<Item = (f32, f32)> + Clone, margin: f
     has_gain && rtts.all(|(rtt, other_rtt)| other_rtt < MAX_CALL_RTT || other_rtt <= rtt)
 }
 
-/// The least RTT to `other` on the uplinks that also reach `link`. A slower uplink affects both hubs,
+/// The least RTT to `other` on `uplinks`, which also reach `link`. A slower uplink affects both hubs,
 /// so only measurements after `since` count, with the delay that `other` still takes for a queue.
 fn measure_path_rtt(
     now: Timestamp,
     link: &HubLink,
     other: &HubLink,
+    uplinks: &[bool; MAX_PATHS],
     since: Timestamp,
 ) -> Option<f32> {
     let tunnel = other.dialer.tunnel.as_ref().filter(|_| other.answered_at > since)?;
     let paths = tunnel.iter_paths().filter(|(uplink, path)| {
-        path.is_up()
-            && path.get_progress_time() > Some(since)
-            && link.dialer.get_path(*uplink).is_some_and(Path::is_up)
+        path.is_up() && path.get_progress_time() > Some(since) && uplinks[*uplink]
     });
     let signals = paths.map(|(_, path)| path.get_signal(now));
     let rtts = signals.map(|it| if link.routes.is_slower { it.base_rtt } else { it.get_rtt() });

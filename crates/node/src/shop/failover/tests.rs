@@ -84,7 +84,7 @@ impl Fixture {
             self.exchange_packets(&is_dropped);
             let active = Some(self.pool.links[self.active].dialer.hub);
             let Self { now, failover, pool, connectors, rng, .. } = self;
-            compare_routes(*now, &mut pool.links, connectors);
+            compare_routes(*now, &mut pool.links, connectors, &failover.permitted_classes);
             update_states(*now, &mut pool.links);
             let switch = failover.select_hub(*now, pool, active, connectors, rng)?;
             self.active = 1 - self.active;
@@ -215,6 +215,26 @@ fn fiber_is_given_up_for_a_hub_that_carries_calls_if_lte_may_replace_it() {
             let switch = fixture.run_until_switch(3000, is_dropped);
             assert_eq!(switch.is_some(), expects_switch, "{active}, {is_lte_permitted}");
         }
+    }
+}
+
+/// With its leg of 90 ms, the preferred hub is fast enough for calls on fiber, but not on LTE.
+#[test]
+fn route_is_judged_by_the_uplinks_that_may_carry_voice() {
+    for (is_voice_permitted, expects_switch) in
+        [([true, true], false), ([false, true], true), ([false, false], false)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.failover.permitted_classes[FIBER] = [true; 4];
+        fixture.failover.permitted_classes[LTE] = [true; 4];
+        for uplink in [FIBER, LTE] {
+            fixture.failover.permitted_classes[uplink][Class::Voice as usize] =
+                is_voice_permitted[uplink];
+        }
+        fixture.get_answer(0).connectors[0].rtt_micros = 90_000;
+        fixture.pool.links[1].answered_at = Timestamp::MAX;
+        let switch = fixture.run_until_switch(5000, |_, _| false);
+        assert_eq!(switch.is_some(), expects_switch, "{is_voice_permitted:?}");
     }
 }
 
