@@ -30,8 +30,18 @@ at most 32 of them, so a thread that has slept makes up for those that it has mi
 
 - A forced collection on each thread every 5 s kept the excess over the live bytes under 5 MB for ten minutes of the soak, which
   was then stopped. It is not used, because it purges the whole heap on a worker, which [once stalled one](memory.md) for 0.1 s.
-  It is the next thing to try, directly after the memory thread's own purge.
+- The same directly after the memory thread's own purge held a thread for up to 1 ms of CPU time. It saved about 0.7 MB in `buffers-5`, but
+  as much before the floods: the growth was 3.5 to 4.7 MB, against 3.7 to 4.9 (three runs each). The soak still failed, with 9.5, 13.3 and 17.0 MB.
+- A purge every 0.2 s gave 3.3 to 4.0 MB of growth, and both together 2.7 to 4.0.
 - With the C library's allocator, a longer form of the case grew from 4.3 to 10.5 MB.
+
+## What remains
+
+A dump of the pages at the end of `buffers-5` showed 4.3 MB of growth. The table of routed flows took 1.8 MB, and the running downloads 0.4 MB.
+The other 2 MB were spread over some 200 pages, most of them with a few small blocks, which cannot be moved.
+
+In the soak with forced collections, a flood in the last third took the connector to 26 MB. It stayed near 17 MB for two minutes, which is how long
+a UDP flow lasts, and ended at 13.5 MB, of which 8.5 MB were allocated. So no purge is likely to pass the check with this seed. That needs less state per flow.
 
 ## Cost
 

@@ -48,7 +48,8 @@ The case now ends with no reset, within the limit.
 ## What remains
 
 A socket that a fast transfer has enlarged keeps its window. If many fill at once, they exceed the limit (`buffers-4`). That
-resets no flow once the outage is detected, which takes up to 2 s.
+resets no flow once the outage is detected, which takes up to 2 s. Shrinking the buffer of an idle socket was rejected on paper:
+the kernel would drop segments within the offered window, as in `buffers-1`, and the sender would back off for seconds.
 
 ## Tests
 

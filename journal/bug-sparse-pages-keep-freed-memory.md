@@ -25,9 +25,11 @@ A dump of mimalloc's pages with `mincore`, at 64 MB, showed that the purge worke
 
 | variant | `buffers-6`: MB after a peak of 72 | `record-16`: MB 10 s after the resets |
 | --- | --- | --- |
-| before | | 44 to 73 (16 runs) |
+| before | | 44 to 73, median 49 (16 runs) |
 | without huge pages | 52 to 54 (3 runs) | |
-| **and with the compaction** | 14 to 15 (4 runs) | 25 to 30 (8 runs) |
+| **and with the compaction** | 14 to 15 (4 runs) | 22 to 32, median 26 (32 runs) |
+
+In `record-16` that is at most 26% of the peak. The later samples rose by at most 5.8 MB with the fast download's window; the limit is 15.
 
 ## Rejected on paper
 
@@ -38,7 +40,8 @@ A dump of mimalloc's pages with `mincore`, at 64 MB, showed that the purge worke
 ## Cost
 
 Huge pages [saved](memory.md#what-an-allocators-setting-costs) a connector 3% of its CPU time and a hub 0.7%. A noisier
-[comparison](capacity.md) gave up to 9%. Neither was repeated. A compaction copies at most twice the bytes that were freed.
+[comparison](capacity.md) gave up to 9%. Neither was repeated. A compaction copies at most twice the bytes that were freed. Its 32 steps
+in one run of `buffers-6` took 0.03 to 0.26 ms each, with a median of 0.08 ms.
 
 ## Tests
 
