@@ -1,6 +1,6 @@
 # The merge confused two shops with one folded name
 
-Script: `runbook-7`.
+Scripts: `runbook-7` and `recheck-3`.
 
 ## Found by
 
@@ -18,9 +18,12 @@ inventory. One shop's key thus looked replaced by the other's.
 
 ## Fix
 
-The merge finds shops by `lowercase_name`, which is unique. A command's names are resolved to indexes as the command
-resolves them. If two branches each add a shop, one with each spelling, these now count as two shops.
+The first shop with a folded name keeps it, and each further one adds its own spelling. Shops are only appended, so the
+branches agree on that order. A command's names are resolved to indexes as the command resolves them.
+
+A first fix used `lowercase_name` alone. A shop that each branch had imported in another spelling then counted as two
+(`recheck-3`).
 
 ## Tests
 
-The case.
+Both cases.

@@ -27,10 +27,13 @@ checked the argument saw that a connector can be the witness too. If a version k
 now dials the version's hubs, and acknowledges once they have reached every connector that it keeps. That state
 [survives a restart](bug-restart-releases-withheld-acknowledgement.md).
 
-The cost: such a version stays unacknowledged while one of those connectors is dead, until a push removes it. Meanwhile the
-shop keeps a tunnel to every hub.
+The cost: that version and all later ones stay unacknowledged while one of those connectors is dead, until a push removes it.
+Meanwhile staged pushes roll back, and the shop keeps a tunnel to every hub. An independent model tester reported this as
+`recheck-1`, which stays open. The shop cannot tell a dead connector from one that runs beside an old hub, and one such
+connector confirms the old version. Accepting any one moved connector would end the stall, but reopen `trust-7` for every pool.
+A wrong version is worse than a stall that one push ends.
 
-What remains is a push that replaces all hubs and all connectors, while the old ones run without the store:
+What remains is a push that replaces all hubs and removes a connector, while those run without the store:
 
 | run | hub-1 and connector-1 | hub-2, of the shop's configuration | promise |
 | --- | --- | --- | --- |

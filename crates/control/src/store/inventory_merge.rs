@@ -9,7 +9,9 @@ mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use nestgate_policy::{Policy, Signature, SigningKey, VerifyingKey, lowercase_name};
+use nestgate_policy::{
+    Policy, Signature, SigningKey, VerifyingKey, lowercase_name, normalize_name,
+};
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -173,6 +175,7 @@ impl ChangeLog {
         signature: &InventorySignature,
     ) -> anyhow::Result<Self> {
         let sequence = signature.get_sequence();
+        let names = list_merge_names(previous.merged);
         // After a rotation, the numbers of the retired key can be above `sequence`.
         let parts = PARTS.map(|part| {
             let assigned_indexes = assignments.list_indexes(part, next);
@@ -182,7 +185,8 @@ impl ChangeLog {
                 {
                     Some(sequence)
                 } else {
-                    previous.find_enrolled_sequence(part, index).map(|it| it.min(sequence))
+                    let name = names.get(index)?;
+                    previous.find_enrolled_sequence(part, index, name).map(|it| it.min(sequence))
                 }
             };
             let sequences = Vec::from_iter(next.shops.iter().enumerate().map(find_sequence));
@@ -227,11 +231,11 @@ impl Branch<'_> {
 
     /// Each shop with a known change, and the sequence number of each part, or 0.
     pub(super) fn iter_changes(&self) -> impl Iterator<Item = Change<'_>> {
-        let shops = self.inventory.shops.iter().enumerate();
-        let changes = shops.map(|(index, shop)| {
-            (shop, PARTS.map(|part| self.find_sequence(part, index).unwrap_or_default()))
+        let shops = self.inventory.shops.iter().zip(list_merge_names(self.inventory)).enumerate();
+        let changes = shops.map(|(index, (shop, name))| {
+            (name, shop, PARTS.map(|part| self.find_sequence(part, index).unwrap_or_default()))
         });
-        changes.filter(|(_, sequences)| *sequences != [0; PARTS.len()])
+        changes.filter(|(_, _, sequences)| *sequences != [0; PARTS.len()])
     }
 }
 
@@ -252,24 +256,25 @@ pub(super) struct Predecessor<'a> {
 }
 
 impl Predecessor<'_> {
-    fn find_merged_sequence(&self, part: Part, index: usize) -> Option<u64> {
-        let name = lowercase_name(&self.merged.shops.get(index)?.name);
-        self.lost_shops.find_sequence(part, &name).or(self.branch.find_sequence(part, index))
+    fn find_merged_sequence(&self, part: Part, index: usize, name: &str) -> Option<u64> {
+        self.lost_shops.find_sequence(part, name).or(self.branch.find_sequence(part, index))
     }
 
-    fn find_enrolled_sequence(&self, part: Part, index: usize) -> Option<u64> {
+    fn find_enrolled_sequence(&self, part: Part, index: usize, name: &str) -> Option<u64> {
         if part.is_equal(self.merged.shops.get(index)?, self.enrolled.shops.get(index)?) {
-            return self.find_merged_sequence(part, index);
+            return self.find_merged_sequence(part, index, name);
         }
-        let get_sequence =
-            |part| self.find_merged_sequence(part, index).unwrap_or(self.branch.get_start(part));
+        let get_sequence = |part| {
+            self.find_merged_sequence(part, index, name).unwrap_or(self.branch.get_start(part))
+        };
         Some(get_sequence(part).max(get_sequence(Part::Token)).saturating_add(1))
     }
 }
 
-type Change<'a> = (&'a InventoryShop, PerPart<u64>);
+/// The name is from [`list_merge_names`].
+type Change<'a> = (String, &'a InventoryShop, PerPart<u64>);
 
-/// The changes of other branches that are later than those of one inventory, by `lowercase_name`. A
+/// The changes of other branches that are later than those of one inventory, by merge name. A
 /// part with the sequence number 0 is not lost.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct LostShops(BTreeMap<String, (InventoryShop, PerPart<u64>)>);
@@ -280,7 +285,7 @@ impl LostShops {
     }
 
     pub(super) fn iter_changes(&self) -> impl Iterator<Item = Change<'_>> {
-        self.0.values().map(|(shop, sequences)| (shop, *sequences))
+        self.0.iter().map(|(name, (shop, sequences))| (name.clone(), shop, *sequences))
     }
 
     fn find_sequence(&self, part: Part, name: &str) -> Option<u64> {
@@ -288,13 +293,12 @@ impl LostShops {
     }
 
     pub(super) fn has_listing(&self) -> bool {
-        self.iter_changes().any(|(_, sequences)| sequences[Part::Listing as usize] > 0)
+        self.iter_changes().any(|(_, _, sequences)| sequences[Part::Listing as usize] > 0)
     }
 
     pub(super) fn has_any_change<'a>(&self, mut changes: impl Iterator<Item = Change<'a>>) -> bool {
         !self.is_empty()
-            && changes.any(|(shop, sequences)| {
-                let name = lowercase_name(&shop.name);
+            && changes.any(|(name, _, sequences)| {
                 PARTS
                     .iter()
                     .any(|it| self.find_sequence(*it, &name) == Some(sequences[*it as usize]))
@@ -308,8 +312,7 @@ impl LostShops {
         changes: impl Iterator<Item = Change<'a>>,
     ) {
         let indexes = std::cell::LazyCell::new(|| index_names(current.inventory));
-        for (shop, sequences) in changes {
-            let name = lowercase_name(&shop.name);
+        for (name, shop, sequences) in changes {
             for part in PARTS {
                 let known = indexes.get(&name).and_then(|it| current.find_sequence(part, *it));
                 let sequence = sequences[part as usize];
@@ -333,9 +336,8 @@ impl LostShops {
         changes: impl Iterator<Item = Change<'a>>,
     ) -> BTreeSet<PublicKey> {
         let indexes = std::cell::LazyCell::new(|| index_names(current.inventory));
-        let find_replaced_key = |(shop, [_, sequence, _]): Change<'_>| {
+        let find_replaced_key = |(name, shop, [_, sequence, _]): Change<'_>| {
             let key = shop.get_key().filter(|_| sequence > 0)?;
-            let name = lowercase_name(&shop.name);
             let (later_shop, later_sequence) = match self.find_sequence(Part::Identity, &name) {
                 Some(later_sequence) => (&self.0[&name].0, later_sequence),
                 None => {
@@ -368,8 +370,12 @@ impl LostShops {
             let Some(conflict) = find_conflict(&merged, policy) else { return };
             // A withdrawal of a token goes last, so that another change's conflict does not undo it.
             let parts = &PARTS[usize::from(conflict.is_about_key)..];
+            let merge_names = list_merge_names(&merged);
+            let names = Vec::from_iter(
+                conflict.names.iter().filter_map(|it| merge_names.get(merged.find_index(it).ok()?)),
+            );
             let mut candidates =
-                parts.iter().flat_map(|part| conflict.names.iter().map(move |name| (*part, name)));
+                parts.iter().flat_map(|part| names.iter().map(move |name| (*part, *name)));
             if !candidates.any(|(part, name)| self.remove_change(inventory, part, name)) {
                 // `inventory` itself can conflict with the policy.
                 if merged.build_roster().is_ok() {
@@ -382,14 +388,13 @@ impl LostShops {
         self.0.clear();
     }
 
-    /// Removes the change of `part` of the shop `name`, and returns whether there was one. A shop that
+    /// Removes the change of `part` of the shop with the merge name `name`, and returns whether there was one. A shop that
     /// `inventory` lacks is removed as a whole.
     fn remove_change(&mut self, inventory: &Inventory, part: Part, name: &str) -> bool {
-        let key = lowercase_name(name);
-        let Some((_, sequences)) = self.0.get_mut(&key) else { return false };
+        let Some((_, sequences)) = self.0.get_mut(name) else { return false };
         let has_change = std::mem::take(&mut sequences[part as usize]) > 0;
-        if *sequences == [0; PARTS.len()] || !index_names(inventory).contains_key(&key) {
-            return self.0.remove(&key).is_some();
+        if *sequences == [0; PARTS.len()] || !index_names(inventory).contains_key(name) {
+            return self.0.remove(name).is_some();
         }
         has_change
     }
@@ -450,12 +455,21 @@ fn find_conflict(inventory: &Inventory, policy: Option<&Policy>) -> Option<Confl
 }
 
 fn index_names(inventory: &Inventory) -> HashMap<String, usize> {
-    inventory
-        .shops
-        .iter()
-        .enumerate()
-        .map(|(index, it)| (lowercase_name(&it.name), index))
-        .collect()
+    list_merge_names(inventory).into_iter().zip(0..).collect()
+}
+
+/// The names by which two branches match their shops. An earlier release can have imported several
+/// shops with one [`normalize_name`], so all but the first of those also get their own spelling.
+fn list_merge_names(inventory: &Inventory) -> Vec<String> {
+    let mut used_names = HashSet::new();
+    let build_name = |shop: &InventoryShop| {
+        let name = normalize_name(&shop.name);
+        match used_names.insert(name.clone()) {
+            true => name,
+            false => format!("{name}\n{}", lowercase_name(&shop.name)),
+        }
+    };
+    inventory.shops.iter().map(build_name).collect()
 }
 
 #[cfg(test)]

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use nestgate_policy::lowercase_name;
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +11,7 @@ use super::super::enrolled_inventory::EnrolledInventory;
 use super::super::{EnrollmentToken, InventoryShop};
 use super::{
     Branch, Change, LostShops, MAX_SEQUENCE_COUNT, PARTS, Part, PerPart, Predecessor, index_names,
+    list_merge_names,
 };
 
 /// Which tokens a branch has withdrawn although it knew them. No later claim of those counts, as
@@ -79,20 +79,20 @@ impl TokenHistory {
 /// Changes that derive from another branch, but that its log does not list.
 #[derive(Default)]
 pub(in super::super) struct DerivedChanges {
-    shops: Vec<(InventoryShop, PerPart<u64>)>,
+    shops: Vec<(String, InventoryShop, PerPart<u64>)>,
     /// The keys of the devices that the changes replace.
     pub(in super::super) revoked_keys: BTreeSet<PublicKey>,
 }
 
 impl DerivedChanges {
     pub(in super::super) fn iter_changes(&self) -> impl Iterator<Item = Change<'_>> {
-        self.shops.iter().map(|(shop, sequences)| (shop, *sequences))
+        self.shops.iter().map(|(name, shop, sequences)| (name.clone(), shop, *sequences))
     }
 
-    fn add_change(&mut self, shop: InventoryShop, part: Part, sequence: u64) {
+    fn add_change(&mut self, name: &str, shop: InventoryShop, part: Part, sequence: u64) {
         let mut sequences = [0; PARTS.len()];
         sequences[part as usize] = sequence;
-        self.shops.push((shop, sequences));
+        self.shops.push((name.to_owned(), shop, sequences));
     }
 }
 
@@ -108,17 +108,18 @@ impl Branch<'_> {
         let mut changes = DerivedChanges::default();
         let Some(log) = self.log.filter(|_| !claims.is_empty()) else { return changes };
         let indexes = std::cell::LazyCell::new(|| index_names(self.inventory));
+        let names = std::cell::LazyCell::new(|| list_merge_names(other.inventory));
         let select_claim = |(index, shop): (usize, &InventoryShop)| {
             let token = get_unused_token(shop)?;
             let claim =
                 claims.get(&token.public_key).filter(|it| it.token_key == token.public_key)?;
-            let name = lowercase_name(&shop.name);
-            let replacement = self.find_sequence(Part::Token, *indexes.get(&name)?)?;
+            let name = &names[index];
+            let replacement = self.find_sequence(Part::Token, *indexes.get(name)?)?;
             let is_unknown = (other.find_sequence(Part::Token, index))
                 .is_some_and(|it| it < replacement && log.tokens.is_unknown(it));
             // A third branch that has changed the token may have known it.
             let is_lost = (is_unknown || log.tokens.may_lack_claims(replacement, other.sequence))
-                && lost_shops.find_sequence(Part::Token, &name).is_none();
+                && lost_shops.find_sequence(Part::Token, name).is_none();
             (is_lost && claim.is_authentic()).then_some((token.public_key, *claim))
         };
         let claims: Claims =
@@ -132,7 +133,12 @@ impl Branch<'_> {
             if shop.identity != other.inventory.shops[index].identity {
                 let [identity, token] =
                     [Part::Identity, Part::Token].map(|part| other.get_sequence_limit(part, index));
-                changes.add_change(shop, Part::Identity, identity.max(token).saturating_add(1));
+                changes.add_change(
+                    &names[index],
+                    shop,
+                    Part::Identity,
+                    identity.max(token).saturating_add(1),
+                );
             }
         }
         changes
@@ -148,9 +154,10 @@ impl Branch<'_> {
         let mut changes = DerivedChanges::default();
         let Some(log) = self.log else { return changes };
         let indexes = std::cell::LazyCell::new(|| index_names(other.inventory));
+        let names = std::cell::LazyCell::new(|| list_merge_names(self.inventory));
         for (index, shop) in self.inventory.shops.iter().enumerate() {
             let Some(token) = get_unused_token(shop) else { continue };
-            let Some(&other_index) = indexes.get(&lowercase_name(&shop.name)) else { continue };
+            let Some(&other_index) = indexes.get(&names[index]) else { continue };
             let other_shop = &other.inventory.shops[other_index];
             let sequence = self.get_sequence_limit(Part::Token, index);
             let has_same_key = |claim: &Claim| other_shop.get_key() == Some(claim.device_key);
@@ -160,7 +167,7 @@ impl Branch<'_> {
                 && !claims.get(&token.public_key).is_some_and(has_same_key)
             {
                 let shop = InventoryShop { token: None, ..shop.clone() };
-                changes.add_change(shop, Part::Token, sequence + 1);
+                changes.add_change(&names[index], shop, Part::Token, sequence + 1);
             }
         }
         changes
