@@ -32,6 +32,11 @@ each restore is impossible, because the members restore independently and must a
 ## What remains
 
 A member with a higher term still wins if it starts before the others have a quorum, or if the copy is skipped for lack of space.
+An independent model tester showed the first as `recheck-2`, which stays open. Comparing terms with a single running member
+does not help: after a power failure, a member that is ahead of a lagging one has a higher term too, and must be elected.
+A fix needs a cluster identifier that differs for each restore, so the operator would have to give all members one new token.
+No code was tried.
+
 A diverged member answers clients for the moment between catching up and the comparison.
 
 ## Cost

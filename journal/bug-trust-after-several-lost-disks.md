@@ -42,7 +42,8 @@ What remains is a push that replaces all hubs and removes a connector, while tho
 
 With the disk of version 2, everything that the shop reaches is equal in both runs. So only withholding the acknowledgement
 in B could help. But until they return, B equals a run in which both are destroyed. There, no version could ever be
-acknowledged again, and every staged push would roll back (POL-11). `trust-13` shows this rest.
+acknowledged again, and every staged push would roll back (POL-11). `trust-13` shows this rest. One removed
+connector suffices, as an independent model tester confirmed, because a shop must start with any one connector (`trust-9`).
 
 ## A retired key in a rolled-back store (`trust-3`, open)
 
