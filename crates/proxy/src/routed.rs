@@ -31,6 +31,8 @@ const MAX_BYTES: usize = 4 << 20;
 const BUCKET_COUNT: u64 = 1024;
 /// A flow that has since queued more than this has no sparse packets: they only began its burst.
 const MAX_SPARSE_BYTES: usize = 2 * ROUTED_MTU;
+/// A flow can exceed its turn by the fragments of one largest datagram.
+const MIN_DEFICIT: isize = -(1 << 17);
 
 const NOT_ECT: u8 = 0;
 const ECT_1: u8 = 1;
@@ -44,6 +46,9 @@ pub struct RoutedQueue {
     /// Flows that have just become active go first, so that sparse flows see no queue.
     new_flows: VecDeque<u64>,
     old_flows: VecDeque<u64>,
+    /// Flows whose next packet continues a datagram go before all. Linux discards a datagram if 64 other
+    /// fragments of its source come between two of its own. Entries can be stale.
+    continued_flows: VecDeque<u64>,
     sparse: SparsePackets,
     byte_count: usize,
     /// Until then, the queue can hold packets that have waited for a working path.
@@ -92,6 +97,7 @@ impl RoutedQueue {
         if !flow.has_standing_queue() {
             self.sparse.push_entry(now, bucket);
         }
+        self.record_continuation(bucket);
         if self.byte_count > MAX_BYTES { self.shorten_longest_flow() } else { Vec::new() }
     }
 
@@ -213,6 +219,15 @@ impl RoutedQueue {
         dropped: &mut Vec<Vec<u8>>,
     ) -> Option<(Vec<u8>, Duration)> {
         loop {
+            if let Some(bucket) = self.continued_flows.pop_front() {
+                if self.flows.get(&bucket).is_some_and(FlowQueue::continues_datagram)
+                    && let Some(next) = self.pop_from_flow(now, rtt, bucket, dropped)
+                {
+                    self.flows.entry(bucket).or_default().deficit -= next.0.len() as isize;
+                    return Some(next);
+                }
+                continue;
+            }
             let is_new = !self.new_flows.is_empty();
             let list = if is_new { &mut self.new_flows } else { &mut self.old_flows };
             let bucket = *list.front()?;
@@ -244,7 +259,9 @@ impl RoutedQueue {
         let flow = self.flows.get_mut(&bucket)?;
         let (queued_at, mut packet) = flow.pop_packet()?;
         self.byte_count -= packet.len();
-        if flow.admit_packet(now, now - queued_at, rtt, &mut packet) {
+        let is_admitted = flow.admit_packet(now, now - queued_at, rtt, &mut packet);
+        self.record_continuation(bucket);
+        if is_admitted {
             return Some((packet, now - queued_at));
         }
         tracing::debug!(sojourn = ?(now - queued_at), "dropped a routed packet");
@@ -252,9 +269,26 @@ impl RoutedQueue {
         dropped.push(packet);
         None
     }
+
+    fn record_continuation(&mut self, bucket: u64) {
+        if self.flows.get(&bucket).is_some_and(FlowQueue::continues_datagram)
+            && !self.continued_flows.contains(&bucket)
+        {
+            self.continued_flows.push_front(bucket);
+        }
+    }
 }
 
 impl FlowQueue {
+    /// Whether its next packet is a later fragment of the datagram that it has begun.
+    fn continues_datagram(&self) -> bool {
+        let next = self.packets.front().and_then(|(_, packet)| parse_fragment(packet));
+        self.deficit > MIN_DEFICIT
+            && next.is_some_and(|it| {
+                !it.is_first && self.datagram_identification == Some(it.identification)
+            })
+    }
+
     fn pop_packet(&mut self) -> Option<(Timestamp, Vec<u8>)> {
         self.packets.pop_front().inspect(|packet| self.byte_count -= packet.1.len())
     }
@@ -466,6 +500,19 @@ mod tests {
                 (200 - whole_count) * usize::from(FRAGMENT_COUNT)
             );
         }
+    }
+
+    #[test]
+    fn fragments_of_a_datagram_leave_together() {
+        let mut queue = RoutedQueue::default();
+        for (flow, index) in (0..40).flat_map(|flow| [0, 1, 2].map(|index| (flow, index))) {
+            let mut packet = [0; ROUTED_MTU];
+            packet[..8].copy_from_slice(&[0x45, 0, 0, 0, 0, flow, u8::from(index < 2) << 5, index]);
+            queue.push(Timestamp::ZERO, flow.into(), &packet);
+        }
+        let packets =
+            std::iter::from_fn(|| pop_packet(&mut queue, Timestamp::ZERO, Duration::ZERO));
+        assert!(packets.map(|packet| packet[5]).eq((0..40).flat_map(|flow| [flow; 3])));
     }
 
     #[test]

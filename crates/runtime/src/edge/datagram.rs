@@ -409,7 +409,7 @@ impl Datagrams {
         let Addresses { application, gateway } = flow.addresses;
         let is_sendable = !is_transit
             && flow.held_count == 0
-            && self.neighbors.is_resolved(get_time(), gateway.ip(), application.ip())
+            && self.neighbors.is_resolved(get_time(), gateway.ip(), application)
             && self.barrier.admit_write(get_time(), sched_getcpu());
         let deadline = delivery.deadline - WRITE_ALLOWANCE;
         let outcome = if delivery.deadline < flow.superseded_until {

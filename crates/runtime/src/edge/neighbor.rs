@@ -44,8 +44,9 @@ pub(super) struct Neighbors {
     netlink: RouteSocket,
     monitor: Monitor,
     mark: Option<u32>,
-    /// By source and destination. Multipath routes and routing rules read both.
-    entries: FxHashMap<[IpAddr; 2], Entry>,
+    /// By source and destination. Multipath routes and routing rules read both. The destination
+    /// has the interface index of a link-local address, or 0.
+    entries: FxHashMap<(IpAddr, IpAddr, u32), Entry>,
     /// Whether each address that was asked about since the last expiry is the host's own.
     local_addresses: FxHashMap<IpAddr, bool>,
 }
@@ -103,10 +104,21 @@ impl Neighbors {
         })
     }
 
-    /// Whether the next hop from `source` toward `address` is resolved. If it is not, resolution is
+    /// Whether the next hop from `source` toward `destination` is resolved. If it is not, resolution is
     /// started.
-    pub(super) fn is_resolved(&mut self, now: Timestamp, source: IpAddr, address: IpAddr) -> bool {
-        let previous = self.entries.get_mut(&[source, address]).map(|entry| {
+    pub(super) fn is_resolved(
+        &mut self,
+        now: Timestamp,
+        source: IpAddr,
+        destination: SocketAddr,
+    ) -> bool {
+        let (address, scope) = match destination {
+            SocketAddr::V6(it) if it.ip().is_unicast_link_local() => {
+                (destination.ip(), it.scope_id())
+            }
+            _ => (destination.ip(), 0),
+        };
+        let previous = self.entries.get_mut(&(source, address, scope)).map(|entry| {
             entry.used_at = now;
             *entry
         });
@@ -114,7 +126,7 @@ impl Neighbors {
             return entry.unresolved_since.is_none();
         }
         // Without a route, the write itself fails at once.
-        let next_hop = self.query_next_hop(source, address);
+        let next_hop = self.query_next_hop(source, address, scope);
         let state = next_hop.map_or(libc::NUD_NOARP, |hop| self.query_state(hop));
         let expires_at = now + RESOLVED_LIFETIME;
         let mut entry = Entry { unresolved_since: None, expires_at, used_at: now, next_hop };
@@ -128,7 +140,7 @@ impl Neighbors {
             let interval = (now - since).clamp(QUERY_INTERVALS[0], QUERY_INTERVALS[1]);
             entry = Entry { unresolved_since: Some(since), expires_at: now + interval, ..entry };
         }
-        self.entries.insert([source, address], entry);
+        self.entries.insert((source, address, scope), entry);
         entry.unresolved_since.is_none()
     }
 
@@ -138,7 +150,7 @@ impl Neighbors {
         let mut lost_hops = BTreeSet::new();
         let has_overflowed = self.monitor.take_changes(|kind, message| {
             let Some(change) = parse_change(kind, message) else { return false };
-            self.entries.retain(|[_, destination], entry| {
+            self.entries.retain(|(_, destination, _), entry| {
                 let is_affected = match change {
                     _ if entry.unresolved_since.is_some() => false,
                     Change::Neighbor(hop) => entry.next_hop == Some(hop),
@@ -209,13 +221,14 @@ impl Neighbors {
         }
     }
 
-    /// Returns `None` for a local address.
-    fn query_next_hop(&self, source: IpAddr, address: IpAddr) -> Option<NextHop> {
+    /// Returns `None` for a local address. `scope` is the interface index of a link-local one, or 0.
+    fn query_next_hop(&self, source: IpAddr, address: IpAddr, scope: u32) -> Option<NextHop> {
         // IPv4 accepts a source that is not local only in the query for a forwarded packet, which
         // in turn needs forwarding and passes the reverse-path filter.
         let selectors =
             [RouteAttribute::Source(source.into()), RouteAttribute::Iif(LOOPBACK_INDEX)];
-        let route = [&selectors[..1], &selectors, &[]]
+        let scoped = [RouteAttribute::Source(source.into()), RouteAttribute::Oif(scope)];
+        let route = [if scope == 0 { &selectors[..1] } else { &scoped }, &selectors, &[]]
             .into_iter()
             .find_map(|selectors| self.query_route(address, selectors))?;
         let (mut interface_index, mut next_hop) = (None, address);
