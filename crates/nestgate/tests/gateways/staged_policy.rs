@@ -24,8 +24,9 @@ fn can_connect(client: &Namespace, server: &Namespace, ip: &str, port: u16) -> b
     let stream = client.enter(|| TcpStream::connect_timeout(&address, TIMEOUT));
     assert!(!stream.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut));
     stream.is_ok_and(|mut stream| {
-        accept_stream(&listener).write_all(b"1").unwrap();
-        stream.read_exact(&mut [0]).is_ok()
+        // A push that denies the connection can reset it before the write, or before the read.
+        let write_result = accept_stream(&listener).write_all(b"1");
+        write_result.is_ok() && stream.read_exact(&mut [0]).is_ok()
     })
 }
 
