@@ -37,7 +37,9 @@ does not help: after a power failure, a member that is ahead of a lagging one ha
 A fix needs a cluster identifier that differs for each restore, so the operator would have to give all members one new token.
 No code was tried.
 
-A diverged member answers clients for the moment between catching up and the comparison.
+A diverged member answers clients until the comparison has a majority. While a third member is down, that lasts until it
+returns (`recheck-7`, open, from an independent model tester): two members that differ cannot tell which of them is right.
+Closing both client ports would be safe, and would stop the store for that time. No code was tried.
 
 ## Cost
 

@@ -16,9 +16,11 @@ The fix for `review-1` left every shop that a hub lists as offline out of the ba
 
 ## Fix
 
-Such a canary is watched from the first sample that shows it online. Its earlier state is unknown, so all its faults count.
+Such a canary is watched once it has acknowledged the staged version. Its earlier state is unknown, so all its faults count.
+A first fix took any sample that showed it online. A paused hub that resumes shows a stopped shop so, which rolled back a
+harmless candidate (`recheck-6`).
 
 ## Tests
 
-`canary_that_was_listed_offline_counts_once_it_is_online`. The script passes too. It is not among the regression cases, because
+`recheck-6`, and `canary_that_was_listed_offline_counts_once_it_has_acknowledged`. `runbook-10` passes too. It is not among the regression cases, because
 its set-up fails if chance leaves the canary alone on its hub.

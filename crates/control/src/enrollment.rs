@@ -23,7 +23,7 @@ use socket2::{Domain, Socket, Type};
 use self::channel::Channel;
 pub use self::service::{EnrollmentService, start_enrollment_service};
 pub use self::token::{Token, issue_token};
-use crate::bypass::BYPASS_MARK;
+use crate::bypass::{BYPASS_MARK, CONTROL_PRIORITY};
 use crate::resolver::resolve_address;
 use crate::store::Claim;
 use crate::tcp_fallback::{Preface, TCP_FALLBACK_PORT, create_client_session};
@@ -104,7 +104,7 @@ enum Response {
 }
 
 /// A guard without a policy rejects a private `address` that it does not know as a hub's. The second
-/// attempt has the gateway's own mark, which needs `CAP_NET_ADMIN`.
+/// attempt has the gateway's own mark and priority, which need `CAP_NET_ADMIN`.
 fn connect_stream(address: SocketAddr, timeout: Duration) -> io::Result<TcpStream> {
     let create_socket = || {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
@@ -117,7 +117,12 @@ fn connect_stream(address: SocketAddr, timeout: Duration) -> io::Result<TcpStrea
         let is_rejected =
             matches!(error.kind(), ErrorKind::HostUnreachable | ErrorKind::PermissionDenied);
         let socket = create_socket()?;
-        match is_rejected && socket.set_mark(BYPASS_MARK).is_ok() {
+        match is_rejected
+            && socket
+                .set_mark(BYPASS_MARK)
+                .and_then(|()| socket.set_priority(CONTROL_PRIORITY))
+                .is_ok()
+        {
             true => connect_socket(socket),
             false => Err(error),
         }

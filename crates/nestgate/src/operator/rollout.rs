@@ -318,9 +318,12 @@ impl Watch<'_> {
     }
 
     /// A canary that one hub listed as offline may have been active on one that did not answer.
+    /// Only its acknowledgement shows that it runs, because a hub that resumes reports an old state.
     fn record_online_canaries(&mut self, shops: &[ShopStatus<'_>]) {
-        for shop in shops.iter().filter(|it| self.canary_names.contains(it.name) && is_online(it)) {
-            if let Some(before) = self.baseline.get_mut(shop.name) {
+        for shop in shops.iter().filter(|shop| self.canary_names.contains(shop.name)) {
+            if shop.health.is_some_and(|health| health.policy_version >= Some(self.version))
+                && let Some(before) = self.baseline.get_mut(shop.name)
+            {
                 before.is_listed_offline = false;
             }
         }
@@ -478,8 +481,9 @@ mod tests {
     }
 
     #[test]
-    fn canary_that_was_listed_offline_counts_once_it_is_online() {
-        for (fault, expected) in [(Fault::Offline, false), (Fault::NoConnector, true)] {
+    fn canary_that_was_listed_offline_counts_once_it_has_acknowledged() {
+        for (version, expected) in [(1, false), (2, true)] {
+            let (fault, policy_version) = (Fault::NoConnector, Some(PolicyVersion(version)));
             let before =
                 ShopStatus { has_connected: true, is_listed_offline: true, ..Default::default() };
             let mut watch = Watch {
@@ -489,11 +493,11 @@ mod tests {
                 allow_denials: false,
                 earlier_failures: HashMap::new(),
             };
-            let health = ShopHealth { faults: vec![fault], ..Default::default() };
+            let health = ShopHealth { faults: vec![fault], policy_version, ..Default::default() };
             let level = Some(health.get_level());
             let shops = [ShopStatus { health: Some(&health), level, ..Default::default() }];
             watch.record_online_canaries(&shops);
-            assert_eq!(watch.evaluate_sample(&shops, false).is_some(), expected, "{fault}");
+            assert_eq!(watch.evaluate_sample(&shops, false).is_some(), expected, "{version}");
         }
     }
 
