@@ -13,8 +13,10 @@ Only a gateway's own table says who opened a flow. Nothing sends its entries to 
 
 ## Partial fix
 
-A shop now answers a routed packet that it denies with "administratively prohibited", as a connector does, so the loss is no
-longer silent.
+A shop now answers a routed packet that it denies with host-unreachable, unless it is TCP, so the loss is no longer silent.
+
+The first attempt sent "administratively prohibited", also for TCP. Another model tester found that this failed 55 of 400
+`connect()` calls after a push that added a connector, because the connector has a version before the shop (`retest-5`).
 
 ## Why the rest is open
 

@@ -420,6 +420,7 @@ impl Connector {
         if key.kind == LookupKind::Datagram
             && presence == FlowPresence::Absent
             && self.sessions.is_tracked(now, shop, headers)
+            && !self.sessions.needs_other_connector(now, shop, headers)
         {
             claim.presence = FlowPresence::Held;
         }

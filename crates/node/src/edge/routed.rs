@@ -134,6 +134,20 @@ impl<State> SessionTable<State> {
         self.find_tracked_flow(now, Some(shop), headers, false).is_some_and(|it| !it.is_proxied)
     }
 
+    /// At a connector: whether the policy allows a packet for `shop`, but only through other connectors.
+    pub(crate) fn needs_other_connector(
+        &self,
+        now: Timestamp,
+        shop: GatewayId,
+        headers: &PacketHeaders,
+    ) -> bool {
+        self.find_index(shop).is_some_and(|index| {
+            let packet =
+                self.resolve_packet(now, Some(shop), &self.peers[index].shop, headers, false);
+            packet.is_some_and(|packet| self.authorize(index, &packet.key, true).is_none())
+        })
+    }
+
     /// See [`Edge::has_routed_flow`](crate::Edge::has_routed_flow).
     pub(crate) fn has_routed_flow(&self, now: Timestamp, headers: &PacketHeaders) -> bool {
         let Some(roster) = &self.roster else {
@@ -344,12 +358,17 @@ impl<State> SessionTable<State> {
             self.check_denied_packet(now, index, &headers, false);
             self.refresh_denied_flow(now, shop, &headers, shop.is_some());
             // A shop cannot know that some packets are denied, such as one for another shop's segment.
-            // Nor can a connector know that a restarted shop has forgotten the flow of a reply.
             let source = headers.tuple.source.ip();
             let is_own_address =
                 self.peers[index].shop.prefixes.iter().any(|it| it.contains(&source));
-            if shop.is_some() == is_own_address && self.policy.is_some() {
-                self.send_error(now, index, &headers, packet, UnreachableCode::Prohibited);
+            let code = match (shop, is_own_address) {
+                (Some(_), true) => Some(UnreachableCode::Prohibited),
+                // A shop may only lack the connector's version yet, so its error must end no socket.
+                (None, false) if headers.protocol != Protocol::TCP => Some(UnreachableCode::Host),
+                _ => None,
+            };
+            if let Some(code) = code.filter(|_| self.policy.is_some()) {
+                self.send_error(now, index, &headers, packet, code);
             }
         }
         allowed.map(|packet| packet.key)
