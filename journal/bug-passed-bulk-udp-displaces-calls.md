@@ -1,25 +1,37 @@
 # Bulk UDP that a pool passes on displaces calls
 
-Found by an independent model tester: `journey-5`. It is open.
+Found by an independent model tester: `journey-5`. It is fixed for a steady flow of unfragmented bulk, and otherwise open.
 
 ## Symptom
 
 A static route leads 100 Mbit/s of bulk UDP to one connector, which passes it to one with a tenth of a core. Of another shop's call
-through that one, 15% arrives upstream and 39% downstream. `23df9d0` fails only at 200 Mbit/s; the difference is not traced.
+through that one, 15% arrived upstream and 39% downstream. `23df9d0` fails only at 200 Mbit/s; the difference is not traced.
 
 ## Cause
 
-A connector passes on all UDP as voice, so it fills the receiver's urgent queue.
+A connector passed on all UDP as voice, so it filled the receiver's urgent queue. Also, the receive budget covers only the decryption
+of passed packets, and not their dispatch, during which the worker serves no call.
 
-## Rejected fixes
+## Fix
 
-None was coded.
+The owner's claim says whether it routes the flow as bulk, and the sender then uses that class. Bulk has its own receipt and
+reassembly buffer, and cannot expire a datagram of another class. Both new fields end their messages, so a released connector ignores
+them, and is sent all UDP as voice. With a standing backlog, the owner accepts passed bulk UDP only while under 32 events are queued.
+Its receipt omits the rest, so the passing connector sends the ICMP errors.
 
-- The policy's class. A tunnel's receipt is one count that ignores overtaken packets, and its parts are reassembled in one buffer. With two
-  priorities, delivered datagrams would draw ICMP errors whenever voice overtakes bulk. Each priority needs its own receipt, which changes the protocol.
-- No receipts for bulk. Its losses would then be silent.
-- A window on unconfirmed bulk. Receipts come every 20 ms, so calls would still wait that long behind bulk.
+## Failed attempts
+
+| attempt | call's delivery, upstream and downstream |
+| --- | --- |
+| the class alone | 96% and 67%; 92% and 54% |
+| the class, and no ICMP error for a full routed queue | 87% and 51% |
+
+## What remains
+
+The case passed 7 runs of 7. In one, the call lost 2%, the case's limit, before the owner detected the backlog. Video, fragments, flows
+between workers and tunnels through a hub still have the priority of voice.
 
 ## Tests
 
-The case, which is marked as open.
+`voice_and_bulk_overtake_each_other_without_loss`, `only_a_standing_backlog_limits_the_event_count`, and the case, which stays marked
+as intermittent.

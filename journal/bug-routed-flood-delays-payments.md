@@ -14,7 +14,12 @@ which overflows, and the sender's TCP backs off.
 
 ## Rejected fixes
 
-None was coded. TCP needs a TUN device or queue of its own, which changes the routes, their restoration and the handover.
+One was coded: after its budget of 64 packets, a worker read up to 1,024 more from the TUN device, dispatched all but UDP, and
+discarded the UDP. In one run each, `journey-6` passed with a stall of 0.56 s, and `journey-8` failed with 8 of 50 payments over 1 s
+and none over 10 s. It was not kept: it discards routed UDP of every class in any burst of over 64 packets, also on an idle host.
+It would need a test for a standing backlog, the packet's class and a drop counter, and it does not fix `journey-8`.
+
+TCP needs a TUN device or queue of its own, which changes the routes, their restoration and the handover.
 A fixed rate limit in the kernel's rules would drop routed packets on hosts that can carry them.
 
 ## Tests

@@ -9,6 +9,7 @@ const IDLE: Claim = Claim {
     reach: ShopReach::NoPath,
     can_open: true,
     is_draining: false,
+    is_bulk: false,
 };
 const CONNECTED: Claim = Claim { reach: ShopReach::StablePath, ..IDLE };
 
