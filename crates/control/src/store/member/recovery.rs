@@ -219,6 +219,8 @@ impl EtcdMember {
         let mut learner_wait = None;
         let mut last_message = String::new();
         let mut is_data_usable = self.check_data(options).is_ok();
+        // It stays set if the member that has shown it stops.
+        let mut has_missed_restore = false;
         loop {
             let probes: Vec<_> = peer_addresses.iter().copied().map(probe_address).collect();
             let listening_count = probes.iter().filter(|probe| probe.is_listening()).count();
@@ -252,7 +254,13 @@ impl EtcdMember {
             } else if probes.iter().all(|probe| *probe == Probe::Unreachable) {
                 Err(anyhow::anyhow!("no other member's host is reachable"))
             } else {
-                self.check_data(options).map(|()| None).context("the other members have no quorum")
+                has_missed_restore = has_missed_restore || self.detect_missed_restore(&probes);
+                let result = if has_missed_restore {
+                    Err(anyhow::anyhow!("the data seems to predate a restore of the cluster"))
+                } else {
+                    self.check_data(options)
+                };
+                result.map(|()| None).context("the other members have no quorum")
             };
             match result.map_err(|error| format!("{error:#}")) {
                 Ok(initial_cluster) => return Ok(initial_cluster),
@@ -264,6 +272,28 @@ impl EtcdMember {
             }
             std::thread::sleep(RETRY_DELAY);
         }
+    }
+
+    /// Returns whether a running member shows that this member's data predates a restore.
+    /// `probes` has the order of `list_peer_addresses`.
+    fn detect_missed_restore(&self, probes: &[Probe]) -> bool {
+        let Some(term) = self.read_salvaged_term() else { return false };
+        let peers = self.list_peer_addresses().into_iter().zip(probes);
+        peers.filter(|(_, probe)| probe.is_listening()).any(|(address, _)| {
+            let response =
+                self.connect_to_member(address).and_then(|it| it.read_local_membership());
+            response.is_ok_and(|membership| self.is_term_from_other_cluster(term, &membership))
+        })
+    }
+
+    /// etcd answers clients only after it has had a quorum, and a member publishes its client URL
+    /// when it first joins one. If `membership` lacks that URL, its cluster has run without this
+    /// member since the restore, so this member has not reached a higher `term` in that cluster.
+    /// The exception is a peer that has been partitioned since before this member's first start.
+    fn is_term_from_other_cluster(&self, term: u64, membership: &Value) -> bool {
+        let own_entry = membership["members"].as_array().and_then(|it| self.find_own_entry(it));
+        own_entry.is_some_and(|entry| entry["clientURLs"][0].is_null())
+            && term > get_integer(&membership["header"]["raft_term"])
     }
 
     /// Makes the other members commit an entry without this one, and gives them what only its data has.
