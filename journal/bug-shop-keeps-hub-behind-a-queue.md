@@ -14,7 +14,7 @@ the shop's estimator takes a rise of the return delay for a queue without end.
 
 ## Fix
 
-A queue that lasts 2 s, and that a later report of the standby on the same uplink lacks, now starts the test. Late probes count as
+A queue on the control path that lasts 2 s, and that a later report of the standby on the same uplink lacks, now starts the test. Late probes count as
 lost, so the hub is impaired until a retest passes. A hub that the shop has left for a failure is tested before the return if it has such a queue.
 
 The shops of a full hub still leave it gradually. On TCP the comparison does not apply, because each connection has its own queue.

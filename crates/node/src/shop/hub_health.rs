@@ -298,15 +298,11 @@ impl Shop {
         }
     }
 
-    /// An uplink whose path to the active hub has a standing queue, and that to `reference` none.
-    fn find_hub_queue(&self, now: Timestamp, reference: GatewayId) -> Option<usize> {
-        let active = self.hubs.find_link(self.get_active_hub()?)?;
-        let mut paths = self.hubs.find_link(reference)?.dialer.tunnel.as_ref()?.iter_paths();
-        let (uplink, _) = paths.find(|&(uplink, path)| {
-            active.is_path_up(uplink)
-                && self.hub_health.queues.is_queue_at_hub(now, uplink, &path.get_signal(now))
-        })?;
-        Some(uplink)
+    /// Whether the path on `uplink` to the active hub has a standing queue, and that to `reference` none.
+    fn has_hub_queue(&self, now: Timestamp, uplink: usize, reference: GatewayId) -> bool {
+        self.hubs.find_link(reference).is_some_and(|link| {
+            self.hub_health.queues.is_queue_at_hub(now, uplink, &get_signal(now, link, uplink))
+        })
     }
 
     /// A retest needs an uplink that reaches both hubs. Without one, a finding would last for good.
@@ -370,10 +366,12 @@ impl Shop {
             let find_standby = || self.hubs.find_standby(active, peer.id);
             let has_new_reference =
                 health.lossy_reference.is_some_and(|hub| find_standby() != Some(hub));
+            // Only the control path counts, because the test and the retest run there.
             let has_hub_queue = || {
                 health.queues.has_queue()
                     && now >= health.loss_backoff.ends_at.max(health.stall_backoff.ends_at)
-                    && find_standby().and_then(|hub| self.find_hub_queue(now, hub)).is_some()
+                    && (peer.session.get_routes().control.zip(find_standby()))
+                        .is_some_and(|(uplink, hub)| self.has_hub_queue(now, uplink, hub))
             };
             let is_due = health.is_test_due(now, peer, has_new_reference) || has_hub_queue();
             is_due.then(|| self.plan_test(now, peer.id, active, find_standby()?))?
@@ -431,11 +429,11 @@ impl Shop {
                 link.and_then(|link| link.dialer.get_path(path)).is_some_and(Path::is_up)
             })
         };
-        let is_active = self.get_active_hub() == Some(tested);
-        let hub_queue = self.find_hub_queue(now, reference).filter(|_| is_active);
-        let path = hub_queue.into_iter().chain([control]).chain(0..MAX_PATHS).find(reaches_both)?;
+        let path = std::iter::once(control).chain(0..MAX_PATHS).find(reaches_both)?;
+        let has_hub_queue =
+            self.get_active_hub() == Some(tested) && self.has_hub_queue(now, path, reference);
         let signal = session.get_signal(path);
-        let is_uplink_full = hub_queue.is_none() && compute_queue_delay(signal) >= MAX_QUEUE_DELAY;
+        let is_uplink_full = !has_hub_queue && compute_queue_delay(signal) >= MAX_QUEUE_DELAY;
         let recovered_at = self.hubs.find_link(tested)?.get_change_time();
         let is_starting = signal.is_reliable && now < recovered_at + TCP_START_TIME;
         (!is_uplink_full && !is_starting).then(|| {
