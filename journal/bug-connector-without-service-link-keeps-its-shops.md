@@ -1,6 +1,6 @@
 # A connector without a link to the servers keeps its shops
 
-Found by an independent model tester: `journey-11`. **This bug is open.**
+Found by an independent model tester: `journey-11`. **It is fixed for proxied TCP, and open for other traffic.**
 
 ## Symptom
 
@@ -9,19 +9,41 @@ the other connector works. Its status shows no problem, and it still publishes t
 
 ## Cause
 
-A shop chooses a connector by the hubs' reports, which cover only the legs. It passes a connector's "no host" or "no route" on to
-the client, and tries no other connector.
+A shop chooses a connector by the hubs' reports, which cover only the legs. It passed a connector's "no host" or "no route" on to
+the client, and tried no other connector.
+
+## Fix
+
+The connector tells its own fault from an absent server (`route_failover.rs`). The fault is its own if `connect` fails at once as
+unreachable, or fails later while the kernel marks the route as `linkdown`. If the opening says that the shop has another working
+connector, it then refuses the flow with `Shutdown`. The shop opens it on the next connector, and prefers that one for 5 s. No
+message changes. While a route is known to have no carrier, the connector queries the route before each `connect`, and refuses at
+once.
+
+A connector refuses one connection only once in 10 s. If both connectors refuse, the shop's third open therefore gets the real
+error, and not the reset that three refusals cause.
 
 ## Rejected
 
-No fix was built. The small one is to retry such an open on the next connector, as after `LimitReached`. But the shop cannot tell
-a connector's failed link from one absent server. Every connection to an absent server would then wait for a second neighbour
-timeout, and would send the shop's other new flows of its class to the second connector for 5 s. Calls and routed packets
-would stay where they are.
+A retry of every "no host" at the shop. Every connection to an absent server would wait for a second neighbour timeout, and would
+send the shop's other new flows of its class to the second connector for 5 s.
 
-A connector has to find out for each service whether its route has a carrier, report that through the hubs, and raise its
-published metrics. That needs a new field in the reports, and a rule for a service of which only some prefixes are unreachable.
+## Cost
+
+- Each worker's first connection after the loss of the carrier waits for the neighbour timeout. The case took 4.1 s.
+- If both connectors lack a carrier, the client's error takes up to three neighbour timeouts.
+- A client that reuses its source port within 10 s of a refusal can get the error, although the next connector works.
+- The flow log shows a refused attempt with the reason `shutdown`.
+
+## Open
+
+- Calls, other UDP and routed packets stay with the connector, and it keeps its metrics (`journey-14`). They have no `connect`
+  that fails. A connector has to report each service's state through the hubs, which needs a new field, and a rule for a service
+  of which only some prefixes are unreachable. No fix was built for this part.
+- From reading the code: a shop tries only its first two working connectors. A fault that leaves the route and its carrier intact,
+  or that sends the SYN to a default route, still looks like an absent server.
 
 ## Tests
 
-The case, which is marked as open.
+`journey-11` loses a carrier. `journey-13` loses a route, and checks the error when both connectors have the fault. Unit tests
+cover the lifetime and the limit of the refusals. `journey-14` is marked as open.

@@ -12,6 +12,7 @@ mod neighbor;
 mod pool;
 mod port_shares;
 pub(crate) mod raw;
+mod route_failover;
 mod socket_lookup;
 mod source_port;
 mod stream;

@@ -3,10 +3,12 @@
 pub(crate) mod conntrack;
 
 use std::io::{self, Read};
+use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 
 use netlink_packet_core::{Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::RouteNetlinkMessage;
+use netlink_packet_route::route::{RouteAttribute, RouteMessage};
 use nix::sys::socket::{NetlinkAddr, bind};
 use rustix::event::{PollFd, PollFlags, poll};
 use socket2::Socket;
@@ -118,6 +120,15 @@ pub(crate) fn exchange_message(
         code if is_error && code != 0 => Err(io::Error::from_raw_os_error(code)),
         _ => Ok(length),
     }
+}
+
+/// The body of an `RTM_GETROUTE` request for the route to `destination`.
+pub(crate) fn build_route_query(destination: IpAddr) -> RouteMessage {
+    let mut request = RouteMessage::default();
+    request.header.address_family = destination.into();
+    request.header.destination_prefix_length = if destination.is_ipv4() { 32 } else { 128 };
+    request.attributes.push(RouteAttribute::Destination(destination.into()));
+    request
 }
 
 /// Encodes an attribute, with its padding.

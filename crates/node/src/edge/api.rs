@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_wire::{Class, GatewayId, ResetReason, Timestamp};
+use nestgate_wire::{Class, FlowTuple, GatewayId, ResetReason, Timestamp};
 
 use super::{EdgeState, HandoverError};
 #[cfg(doc)]
@@ -64,6 +64,11 @@ pub trait Edge: Gateway {
 
     /// The class of an open flow, if the gateway has classes.
     fn get_flow_class(&mut self, _flow: FlowHandle) -> Option<Class> {
+        None
+    }
+
+    /// The tuple of an open flow whose opener has another connector to try after a refusal.
+    fn find_retryable_tuple(&self, _flow: FlowHandle) -> Option<FlowTuple> {
         None
     }
 

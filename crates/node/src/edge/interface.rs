@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nestgate_proxy::{DatagramRefusal, FlowOpening};
-use nestgate_wire::{Class, GatewayId, HostClock, ResetReason, Timestamp};
+use nestgate_wire::{Class, FlowTuple, GatewayId, HostClock, ResetReason, Timestamp};
 
 use super::datagram_flows::is_tracked_opening;
 use super::{RefusalCause, RoutedPacket, SessionTable};
@@ -180,6 +180,13 @@ impl<Role: EdgeRole> Edge for Role {
 
     fn get_flow_class(&mut self, flow: FlowHandle) -> Option<Class> {
         self.get_sessions_mut().find_flow_mut(flow).and_then(|(flows, id)| flows.get_class(id))
+    }
+
+    fn find_retryable_tuple(&self, flow: FlowHandle) -> Option<FlowTuple> {
+        let sessions = self.get_sessions();
+        let (index, id) = *sessions.flows.get(&flow)?;
+        let opening = sessions.peers[index].session.flows.get_opening(id)?;
+        opening.has_alternative.then_some(opening.tuple)
     }
 
     fn find_flow_opener(&self, flow: FlowHandle) -> Option<(GatewayId, IpAddr)> {

@@ -19,7 +19,7 @@ use socket2::Type;
 use tracing::debug;
 
 use crate::event_source::{Source, register_source};
-use crate::netlink::{HEADER_LENGTH, Monitor, RouteSocket, find_attribute};
+use crate::netlink::{HEADER_LENGTH, Monitor, RouteSocket, build_route_query, find_attribute};
 use crate::socket::create_socket;
 
 /// How long a usable entry is trusted, unless a notification invalidates it.
@@ -206,10 +206,7 @@ impl Neighbors {
     }
 
     fn query_route(&self, address: IpAddr, selectors: &[RouteAttribute]) -> Option<RouteMessage> {
-        let mut request = RouteMessage::default();
-        request.header.address_family = address.into();
-        request.header.destination_prefix_length = if address.is_ipv4() { 32 } else { 128 };
-        request.attributes.push(RouteAttribute::Destination(address.into()));
+        let mut request = build_route_query(address);
         if !selectors.is_empty() {
             request.header.source_prefix_length = request.header.destination_prefix_length;
             request.attributes.extend_from_slice(selectors);

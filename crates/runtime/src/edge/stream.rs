@@ -26,6 +26,7 @@ use self::receive_buffer::ReceiveBuffer;
 pub(super) use self::receive_buffer::limit_window_scale;
 pub(super) use self::transit::{ClosedTransit, TransitMessage};
 use self::transit::{Transit, TransitEnd, TransitTable};
+use super::route_failover::RouteFailover;
 use super::tcp_packet::SynAck;
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
@@ -101,6 +102,7 @@ pub(super) struct Streams {
     timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
     pub(super) urgent_offsets: UrgentOffsets,
     pub(super) transits: TransitTable,
+    pub(super) failover: RouteFailover,
     /// The SYN-ACKs that have passed a TUN device, by their source and destination.
     syn_acks: FxHashMap<FlowTuple, SynAck>,
     buffer: Vec<u8>,
@@ -174,6 +176,7 @@ impl Streams {
             timers: BinaryHeap::new(),
             urgent_offsets: UrgentOffsets::default(),
             transits: TransitTable::default(),
+            failover: RouteFailover::default(),
             syn_acks: FxHashMap::default(),
             buffer: vec![0; TURN_SIZE],
         }
@@ -415,7 +418,9 @@ impl Streams {
             if let Err(error) = stream.complete_connect() {
                 debug!(flow = flow.0, %error, "cannot connect");
                 self.close(flow, None);
-                return edge.reset_flow(now, flow, classify_connect_error(&error));
+                let reason = classify_connect_error(&error);
+                let reason = self.failover.select_reset_reason(edge, now, flow, reason, false);
+                return edge.reset_flow(now, flow, reason);
             }
             let syn_ack = take_syn_ack(&mut self.syn_acks, &stream.socket);
             let sequence_number = syn_ack.map(|it| it.syn_sequence_number);

@@ -57,9 +57,11 @@ impl TcpProxy {
         intercept: Option<&InterceptConfig>,
     ) -> io::Result<Self> {
         let routed_ports = intercept.map(|it| it.routed_tcp_ports.clone()).unwrap_or_default();
+        let mut streams = Streams::new(registry.try_clone()?);
+        streams.failover.set_mark(options.get_mark());
         Ok(Self {
             listeners: Listeners::default(),
-            streams: Streams::new(registry.try_clone()?),
+            streams,
             syns: SynTable::default(),
             source_ports: SourcePorts::new(routed_ports.clone()),
             host_ports: PortShares::new(),
@@ -149,6 +151,9 @@ impl TcpProxy {
         dscp: u8,
         preserves_source: bool,
     ) {
+        if self.streams.failover.refuse_before_connect(edge, get_time(), flow) {
+            return edge.reset_flow(get_time(), flow, ResetReason::Shutdown);
+        }
         let keeps_source_port =
             preserves_source && self.source_ports.device_ports.contains(&tuple.source.port());
         if !self.syns.resolve_simultaneous_open(edge, tuple, keeps_source_port) {
@@ -235,7 +240,9 @@ impl TcpProxy {
                 ResetReason::HostUnreachable if family.is_ipv6() => ResetReason::NetworkUnreachable,
                 reason => reason,
             };
-            edge.reset_flow(get_time(), flow, reason);
+            let now = get_time();
+            let reason = self.streams.failover.select_reset_reason(edge, now, flow, reason, true);
+            edge.reset_flow(now, flow, reason);
         }
     }
 
@@ -267,6 +274,7 @@ impl TcpProxy {
         self.streams.resume_keepalives(edge);
         self.host_ports.remove_expired(get_time());
         self.streams.transits.remove_expired(get_time());
+        self.streams.failover.remove_expired(get_time());
         self.resume_openings(edge);
     }
 
