@@ -23,3 +23,12 @@ delay moves no call.
 ## Tests
 
 The case, and `call_is_lossy_while_over_two_percent_of_its_received_datagrams_expire`.
+
+## Open: a call in which only the server sends
+
+Found by an independent model tester: `reroute-5`. With the same fault, none of a one-way call arrives, and the slow connector
+logs the call's end every 1.2 to 2 s.
+
+The cause is from reading. `move_flows` only resets the flow, and the move needs the phone's next datagram. The pool passes the
+server's datagram to the first connector in the shop's order that has a path, which is the slow one. No fix was attempted: the
+shop would have to open the flow on its current connector itself, or the pool's lookup would have to know that it avoids one.

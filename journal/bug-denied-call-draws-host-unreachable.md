@@ -13,7 +13,8 @@ The connector reset the flow, and the shop reports each undelivered datagram wit
 
 ## Fix
 
-A connector that denies the opening of a datagram flow also sends the error, as it does for a closed port.
+A connector that denies the opening of a datagram flow between shops also sends the error, as it does for a closed port,
+unless the other end may open that flow.
 
 ## Cost
 
@@ -22,3 +23,12 @@ One more packet per denied opening. The datagrams still draw host-unreachable er
 ## Tests
 
 The case.
+
+## Regression: a permitted call drew the error when it moved
+
+Found by an independent model tester: `reroute-2`. The first fix answered every denied opening. A connector that takes over a
+call has no tracked flow, so it denies the phone's reply if only the server may open the call. Each phone got 21 to 27
+`EHOSTUNREACH` errors on a connected socket.
+
+The connector now sends the error only if the destination is in a shop and the policy denies both directions. A shop denies
+a call to a service itself. A call against a one-way rule between shops that only the connector denies draws host-unreachable.

@@ -45,7 +45,7 @@ impl<State> SessionTable<State> {
                 self.check_denied_packet(now, index, &headers, is_local);
                 self.refresh_denied_flow(now, shop, &headers, is_from_shop);
                 // The shop reports the flow's datagrams only as undelivered.
-                if !is_local && shop.is_some() && self.policy.is_some() {
+                if !is_local && self.is_prohibited_between_shops(index, key) {
                     self.send_flow_error(now, index, tuple, UnreachableCode::Prohibited);
                 }
                 return None;
@@ -57,6 +57,16 @@ impl<State> SessionTable<State> {
         }
         self.check_candidate(index, &key, is_local);
         Some((key, self.authorize_tracked_key(index, &key, is_local)?))
+    }
+
+    /// At a connector: whether a shop's denied opening with `key` is for another shop, which may not open
+    /// the flow either. Any other opening can be a reply whose flow has moved from another connector,
+    /// or be allowed by a newer policy version, so its error must end no socket.
+    fn is_prohibited_between_shops(&self, index: usize, key: FlowKey) -> bool {
+        let destination = key.tuple.destination.ip();
+        self.policy.is_some()
+            && self.roster.as_ref().is_some_and(|it| it.is_inventory_address(destination))
+            && self.decide_flow(index, &key.into_reply(key.dscp), false).is_none()
     }
 
     /// The profile that the policy in force gives to an open flow; `None` if it denies the flow.

@@ -1,5 +1,6 @@
 //! The shop's part of the [`Edge`](crate::Edge) interface.
 
+use nestgate_policy::Protocol;
 use nestgate_wire::{Attachment, GatewayId, Timestamp};
 
 use super::{ConnectorView, Shop};
@@ -106,9 +107,13 @@ impl Shop {
     }
 
     /// The session other than `current` that has carried the routed flow of `packet`, while its connector
-    /// works. Another connector could translate the flow to another address.
+    /// works. Another connector could translate the flow to another address. That would end a TCP
+    /// connection, so only other protocols leave a full or slow connector.
     fn find_previous_session(&self, packet: &RoutedPacket, current: usize) -> Option<usize> {
         let connector = packet.get_previous_peer().filter(|_| !packet.is_realtime)?;
+        if packet.key.protocol != Protocol::TCP && self.services.is_avoided(connector) {
+            return None;
+        }
         let index = self.find_session_with_path(connector).filter(|&index| index != current)?;
         let peer = &self.sessions.peers[index];
         let state = self.find_session_link(peer)?.find_report(connector)?.state;
