@@ -15,13 +15,18 @@ the client, and tried no other connector.
 ## Fix
 
 The connector tells its own fault from an absent server (`route_failover.rs`). The fault is its own if `connect` fails at once as
-unreachable, or fails later while the kernel marks the route as `linkdown`. If the opening says that the shop has another working
+unreachable for a server that the worker has reached before, or fails later while the kernel marks the route as `linkdown`. If the opening says that the shop has another working
 connector, it then refuses the flow with `Shutdown`. The shop opens it on the next connector, and prefers that one for 5 s. No
 message changes. While a route is known to have no carrier, the connector queries the route before each `connect`, and refuses at
 once.
 
 A connector refuses one connection only once in 10 s. If both connectors refuse, the shop's third open therefore gets the real
 error, and not the reset that three refusals cause.
+
+At first every missing route counted. A tester then showed that one device's connections to an address that no connector routes
+moved all new flows of their class to a faulty second connector (`closing-1`), or disabled the retry (`closing-2`). Those cases
+pass now. By reading, a server whose route is removed from all connectors still has that effect until they restart, and a
+connector that starts without a route is not skipped.
 
 ## Rejected
 

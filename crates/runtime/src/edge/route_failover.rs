@@ -11,7 +11,7 @@ use nestgate_node::{Edge, FlowHandle};
 use nestgate_wire::{FlowTuple, ResetReason, SpareCapacity, Timestamp};
 use netlink_packet_route::RouteNetlinkMessage;
 use netlink_packet_route::route::{RouteAttribute, RouteFlags};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tracing::{debug, warn};
 
 use crate::netlink::{RouteSocket, build_route_query};
@@ -20,6 +20,8 @@ use crate::netlink::{RouteSocket, build_route_query};
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(10);
 /// The most stored refusals. A further connection gets the error of `connect`.
 const MAX_REFUSAL_COUNT: usize = 4096;
+/// The most stored servers. A further one empties the set.
+const MAX_SERVER_COUNT: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct RouteFailover {
@@ -27,6 +29,9 @@ pub(super) struct RouteFailover {
     mark: Option<u32>,
     /// The time of each recent refusal.
     refusals: FxHashMap<FlowTuple, Timestamp>,
+    /// The servers that have accepted a connection. Only their missing routes count as this host's
+    /// fault, because a refusal also moves the shop's other new flows of the class.
+    reached_servers: FxHashSet<IpAddr>,
     /// The latest server whose route had no carrier. While it is set, routes are queried before
     /// `connect`, which would fail only after the neighbor timeout.
     carrierless_server: Option<IpAddr>,
@@ -35,6 +40,14 @@ pub(super) struct RouteFailover {
 impl RouteFailover {
     pub(super) fn set_mark(&mut self, mark: Option<u32>) {
         self.mark = mark;
+    }
+
+    pub(super) fn record_connection(&mut self, server: IpAddr) {
+        if self.reached_servers.len() >= MAX_SERVER_COUNT && !self.reached_servers.contains(&server)
+        {
+            self.reached_servers.clear();
+        }
+        self.reached_servers.insert(server);
     }
 
     /// Whether to refuse `flow` with `Shutdown` instead of calling `connect`.
@@ -63,7 +76,9 @@ impl RouteFailover {
         let is_refused =
             matches!(reason, ResetReason::HostUnreachable | ResetReason::NetworkUnreachable)
                 && edge.find_retryable_tuple(flow).is_some_and(|tuple| {
-                    (is_synchronous || self.detect_carrier_loss(tuple.destination.ip()))
+                    let server = tuple.destination.ip();
+                    let is_route_lost = is_synchronous && self.reached_servers.contains(&server);
+                    (is_route_lost || self.detect_carrier_loss(server))
                         && self.record_refusal(now, tuple)
                 });
         if is_refused { ResetReason::Shutdown } else { reason }

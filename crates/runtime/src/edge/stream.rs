@@ -422,6 +422,9 @@ impl Streams {
                 let reason = self.failover.select_reset_reason(edge, now, flow, reason, false);
                 return edge.reset_flow(now, flow, reason);
             }
+            if let Ok(server) = stream.socket.peer_addr().and_then(|it| to_ip_address(&it)) {
+                self.failover.record_connection(server.ip());
+            }
             let syn_ack = take_syn_ack(&mut self.syn_acks, &stream.socket);
             let sequence_number = syn_ack.map(|it| it.syn_sequence_number);
             stream.transit = self.transits.add_stream(flow, &stream.socket, sequence_number);
