@@ -1,37 +1,32 @@
 # Bulk UDP that a pool passes on displaces calls
 
-Found by an independent model tester: `journey-5`. It is fixed for a steady flow of unfragmented bulk, and otherwise open.
+Found by an independent model tester: `journey-5`. It is open.
 
 ## Symptom
 
 A static route leads 100 Mbit/s of bulk UDP to one connector, which passes it to one with a tenth of a core. Of another shop's call
-through that one, 15% arrived upstream and 39% downstream. `23df9d0` fails only at 200 Mbit/s; the difference is not traced.
+through that one, 15% arrives upstream and 39% downstream. `23df9d0` fails only at 200 Mbit/s; the difference is not traced.
 
 ## Cause
 
-A connector passed on all UDP as voice, so it filled the receiver's urgent queue. Also, the receive budget covers only the decryption
-of passed packets, and not their dispatch, during which the worker serves no call.
-
-## Fix
-
-The owner's claim says whether it routes the flow as bulk, and the sender then uses that class. Bulk has its own receipt and
-reassembly buffer, and cannot expire a datagram of another class. Both new fields end their messages, so a released connector ignores
-them, and is sent all UDP as voice. With a standing backlog, the owner accepts passed bulk UDP only while under 32 events are queued.
-Its receipt omits the rest, so the passing connector sends the ICMP errors.
+A connector passes on all UDP as voice, so it fills the receiver's urgent queue.
 
 ## Failed attempts
 
-| attempt | call's delivery, upstream and downstream |
-| --- | --- |
-| the class alone | 96% and 67%; 92% and 54% |
-| the class, and no ICMP error for a full routed queue | 87% and 51% |
+A tunnel's receipt is one count that ignores overtaken packets, so each priority needs its own. In commit `fab817b4`, the owner's claim
+said whether it routes the flow as bulk. Bulk had its own receipt, and an owner with a standing backlog dropped its excess. The case
+passed 7 runs of 7, one of them at its limit. With the class alone, 92 to 96% of the call arrived upstream and 54 to 67% downstream.
 
-## What remains
+That commit was undone, because a tester found two new bugs that need no fault:
 
-The case passed 7 runs of 7. In one, the call lost 2%, the case's limit, before the owner detected the backlog. Video, fragments, flows
-between workers and tunnels through a hub still have the priority of voice.
+- `closing-3`: fragments kept the priority of voice, and overtook their flow's whole datagrams, about 900 of 3,000.
+- `closing-4`: the claim's class lasted for 5 s, so a call whose first datagram was unmarked lost about 218 of 400 datagrams.
+
+A further attempt must take the class from each packet, and give a flow's fragments the same one.
+
+Without receipts for bulk, its losses would be silent. A window on unconfirmed bulk would still let calls wait for 20 ms, the interval
+of the receipts. Neither was coded.
 
 ## Tests
 
-`voice_and_bulk_overtake_each_other_without_loss`, `only_a_standing_backlog_limits_the_event_count`, and the case, which stays marked
-as intermittent.
+`journey-5` is marked as open. `closing-3` and `closing-4` pass.

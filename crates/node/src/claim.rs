@@ -92,8 +92,6 @@ pub(crate) struct Claim {
     /// Whether the policy lets it open the flow, and a drain leaves time for it.
     pub(crate) can_open: bool,
     pub(crate) is_draining: bool,
-    /// Whether it routes the flow's packets in the bulk class.
-    pub(crate) is_bulk: bool,
 }
 
 /// A connector that takes part in a lookup.
@@ -161,7 +159,6 @@ impl Claim {
         reach: ShopReach::StablePath,
         can_open: true,
         is_draining: false,
-        is_bulk: false,
     };
 
     /// Whether the connector keeps the flow, whatever the others answer.

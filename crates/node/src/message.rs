@@ -58,13 +58,7 @@ pub(crate) enum Message {
     PoolMembers(Vec<PoolMember>, PolicyVersion, u64, Vec<(GatewayId, u8)>),
     /// Connector to the connector that sends it packets: a reading of its clock, what has arrived,
     /// and the lowest and highest source port in use. A connector that answers no lookups has none.
-    /// `bulk_receipt` counts the packets of the bulk class, and `receipt` all others.
-    PoolClock {
-        micros: u64,
-        receipt: PoolReceipt,
-        source_ports: Option<(u16, u16)>,
-        bulk_receipt: Option<PoolReceipt>,
-    },
+    PoolClock { micros: u64, receipt: PoolReceipt, source_ports: Option<(u16, u16)> },
     /// Shop to its active hub: what its traffic gets.
     Report(Box<crate::TrafficReport>),
     /// Shop to its active hub, once: a call that has ended.

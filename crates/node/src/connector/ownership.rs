@@ -17,7 +17,6 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use nestgate_policy::{Policy, Protocol};
-use nestgate_proxy::FlowProfile;
 use nestgate_wire::{Class, DropCause, GatewayId, Timestamp, Transport};
 
 use self::attempt::LookupAttempt;
@@ -124,15 +123,9 @@ impl Ownership {
         if key.kind == LookupKind::Segment {
             self.resets.record_packet(now, connector, shop, packet.bytes);
         }
-        // Fragments have different lookups, and must share one priority to stay in order.
-        let answer = self.lookups.find_lookup(&key).and_then(|it| it.find_answer(connector));
-        let is_bulk = headers.protocol == Protocol::TCP
-            || (headers.fragment.is_none()
-                && answer.is_some_and(|it| it.claim.is_bulk)
-                && self.pool.has_bulk_receipts(connector, shop));
         let outgoing = OutgoingPacket {
             shop,
-            class: if is_bulk { Class::Bulk } else { Class::Voice },
+            class: if headers.protocol == Protocol::TCP { Class::Bulk } else { Class::Voice },
             hop: PoolHop { count, is_in_order, ..PoolHop::default() },
             received_at: packet.received_at,
             needs_receipt: headers.is_udp_fragment()
@@ -435,20 +428,20 @@ impl Connector {
         let transport = if key.kind == LookupKind::Syn { Transport::Tcp } else { Transport::Udp };
         claim.can_open = !claim.is_conclusive(key.kind)
             && (!claim.is_draining || self.sessions.admits_late_opening(now, transport))
-            && self.authorize_flow(shop, FlowKey::from_packet(headers)).is_some();
-        if key.kind == LookupKind::Datagram && presence == FlowPresence::Absent {
-            let flow_key = self.sessions.build_downstream_key(now, shop, headers);
-            let profile = self.authorize_flow(shop, flow_key);
-            claim.is_bulk = profile.is_some_and(|it| it.class == Class::Bulk && !it.realtime);
-        }
+            && self.can_open_flow(shop, headers);
         claim
     }
 
-    fn authorize_flow(&self, shop: GatewayId, key: FlowKey) -> Option<FlowProfile> {
-        let (policy, roster) = self.policy.get_policy().zip(self.policy.roster.as_ref())?;
-        let (profile, name) =
-            (ShopProfile::from_record(roster.get(shop)?), self.sessions.get_name());
-        key.authorize(policy.select_for_shop(shop), &profile, Some(roster), name, false)
+    fn can_open_flow(&self, shop: GatewayId, headers: &PacketHeaders) -> bool {
+        let Some((policy, roster)) = self.policy.get_policy().zip(self.policy.roster.as_ref())
+        else {
+            return false;
+        };
+        let authorize = |profile: ShopProfile| {
+            let (key, name) = (FlowKey::from_packet(headers), self.sessions.get_name());
+            key.authorize(policy.select_for_shop(shop), &profile, Some(roster), name, false)
+        };
+        roster.get(shop).map(ShopProfile::from_record).and_then(authorize).is_some()
     }
 }
 

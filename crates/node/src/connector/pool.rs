@@ -4,7 +4,6 @@
 //! Hubs tell it the other workers' addresses; the keys come from the policy. While the direct
 //! tunnel to a worker is down, a second one runs through a hub.
 
-mod bulk_admission;
 mod inbound;
 mod members;
 mod order;
@@ -99,10 +98,7 @@ struct Link {
     clock: Option<ClockSample>,
     /// When `clock` got its first sample.
     started_at: Timestamp,
-    /// Indexed by `is_bulk`. Other classes overtake bulk, so it has its own count.
-    receipts: [LinkReceipts; 2],
-    /// Whether the peer's latest report had a receipt for bulk.
-    has_bulk_receipts: bool,
+    receipts: LinkReceipts,
     /// When to log that the tunnel is down.
     warning_at: Timestamp,
 }
@@ -241,8 +237,7 @@ impl Pool {
                 addresses,
                 clock: None,
                 started_at: now,
-                receipts: [(); 2].map(|()| self.unconfirmed.add_link()),
-                has_bulk_receipts: false,
+                receipts: self.unconfirmed.add_link(),
                 warning_at: now + WARNING_DELAY,
             },
         };
@@ -264,11 +259,6 @@ impl Pool {
     /// The base RTT to the worker of `connector` that serves `shop`, if that is reachable.
     pub(super) fn get_rtt(&self, connector: GatewayId, shop: GatewayId) -> Option<Duration> {
         Some(self.find_link(connector, shop)?.dialer.get_path(0)?.get_base_rtt())
-    }
-
-    /// Whether that worker confirms bulk separately. Otherwise, UDP must not be sent as bulk.
-    pub(super) fn has_bulk_receipts(&self, connector: GatewayId, shop: GatewayId) -> bool {
-        self.find_link(connector, shop).is_some_and(|link| link.has_bulk_receipts)
     }
 
     /// Since when the present tunnel to that worker has worked.
@@ -368,8 +358,7 @@ impl Pool {
         self.packet_count += 1;
         let packet_number = self.packet_count;
         if needs_receipt {
-            let receipts = &link.receipts[usize::from(class == Class::Bulk)];
-            self.unconfirmed.record_packet(now, receipts, packet_number, bytes)?;
+            self.unconfirmed.record_packet(now, &link.receipts, packet_number, bytes)?;
         }
         let received_micros = clock.translate(received_at).as_nanos() / 1000;
         let relay = RelayHeader { peer: shop, path: 0, class, realtime: false, deferrable: false };
@@ -420,17 +409,13 @@ impl Pool {
         };
         self.has_work = true;
         let (connector, worker) = (link.dialer.hub, (link.worker_index, link.worker_count));
-        let Link { dialer, clock, started_at, receipts, has_bulk_receipts, warning_at, .. } = link;
+        let Link { dialer, clock, started_at, receipts, warning_at, .. } = link;
         dialer.handle_packet(now, identity, received, |_, item| {
             let Received::Message(bytes) = item else { return };
             match Message::parse(bytes) {
-                Ok(Message::PoolClock { micros, receipt, source_ports, bulk_receipt }) => {
+                Ok(Message::PoolClock { micros, receipt, source_ports }) => {
                     self.members.record_report(now, connector, worker, source_ports);
-                    self.unconfirmed.handle_receipt(&mut receipts[0], receipt);
-                    *has_bulk_receipts = bulk_receipt.is_some();
-                    if let Some(receipt) = bulk_receipt {
-                        self.unconfirmed.handle_receipt(&mut receipts[1], receipt);
-                    }
+                    self.unconfirmed.handle_receipt(receipts, receipt);
                     let peer_time = Timestamp::from_nanos(micros.saturating_mul(1000));
                     if clock.is_none() {
                         *started_at = now;

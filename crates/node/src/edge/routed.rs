@@ -148,18 +148,6 @@ impl<State> SessionTable<State> {
         })
     }
 
-    /// The key that gives a packet toward `shop` its class: that of its tracked flow, if it has one.
-    pub(crate) fn build_downstream_key(
-        &self,
-        now: Timestamp,
-        shop: GatewayId,
-        headers: &PacketHeaders,
-    ) -> FlowKey {
-        let key = FlowKey::from_packet(headers);
-        self.find_tracked_flow(now, Some(shop), headers, false)
-            .map_or(key, |flow| flow.build_key(key, false))
-    }
-
     /// See [`Edge::has_routed_flow`](crate::Edge::has_routed_flow).
     pub(crate) fn has_routed_flow(&self, now: Timestamp, headers: &PacketHeaders) -> bool {
         let Some(roster) = &self.roster else {

@@ -9,7 +9,6 @@ const IDLE: Claim = Claim {
     reach: ShopReach::NoPath,
     can_open: true,
     is_draining: false,
-    is_bulk: false,
 };
 const CONNECTED: Claim = Claim { reach: ShopReach::StablePath, ..IDLE };
 

@@ -6,10 +6,9 @@ use std::time::Duration;
 use nestgate_policy::ConnectorEntry;
 use nestgate_tunnel::{HandshakeParameters, PathAddress, Received, Tunnel, TunnelKind};
 use nestgate_wire::packet::{DataHeader, Packet};
-use nestgate_wire::{Class, DropCause, GatewayId, SecretKey, Timestamp, split_record};
+use nestgate_wire::{DropCause, GatewayId, SecretKey, Timestamp, split_record};
 use rustc_hash::FxHashMap;
 
-use super::bulk_admission::BulkAdmission;
 use super::order::{ReorderDetector, SenderRun};
 use super::{PartHeader, relay};
 use crate::claim::{Claim, LookupRequest};
@@ -33,17 +32,10 @@ struct WorkerKey {
 
 #[derive(Default)]
 struct SenderState {
-    /// Indexed by `is_bulk`. Other classes overtake bulk, also between the parts of a packet.
-    reassemblers: [Reassembler; 2],
-    clock_at: Timestamp,
-    admission: BulkAdmission,
-}
-
-#[derive(Default)]
-struct Reassembler {
     /// The parts of an incomplete packet, and its number.
     partial: Vec<u8>,
     packet_number: u64,
+    clock_at: Timestamp,
     receipt: PoolReceipt,
 }
 
@@ -114,26 +106,9 @@ impl InboundTunnels {
             Some(source),
             bytes,
             |item| match item {
-                Received::Relay(relay, payload) => {
-                    // The receipt omits a refused packet, so the sender reports its loss.
-                    if relay.class == Class::Bulk
-                        && !sender.state.admission.admit_packet(
-                            now,
-                            now - arrival.time,
-                            events.len(),
-                        )
-                        && needs_receipt(payload)
-                    {
-                        return;
-                    }
-                    events.extend(sender.state.receive_part(
-                        now,
-                        connector,
-                        run,
-                        relay.class,
-                        detector,
-                        payload,
-                    ));
+                Received::Relay(_, payload) => {
+                    events
+                        .extend(sender.state.receive_part(now, connector, run, detector, payload));
                 }
                 Received::Message(bytes) => {
                     if let Ok(Message::PoolLookup(question)) = Message::parse(bytes) {
@@ -147,9 +122,8 @@ impl InboundTunnels {
         )?;
         if now >= sender.state.clock_at {
             sender.state.clock_at = now + CLOCK_INTERVAL;
-            let [receipt, bulk_receipt] = sender.state.reassemblers.each_ref().map(|it| it.receipt);
-            let (micros, bulk_receipt) = (now.as_nanos() / 1000, Some(bulk_receipt));
-            Message::PoolClock { micros, receipt, source_ports: Some(source_ports), bulk_receipt }
+            let (micros, receipt) = (now.as_nanos() / 1000, sender.state.receipt);
+            Message::PoolClock { micros, receipt, source_ports: Some(source_ports) }
                 .send(&mut sender.tunnel);
         }
         Ok(new_sender)
@@ -228,10 +202,6 @@ impl InboundTunnels {
     }
 }
 
-fn needs_receipt(payload: &[u8]) -> bool {
-    matches!(split_record(payload), Ok((Some(PartHeader { needs_receipt: true, .. }), _)))
-}
-
 impl SenderState {
     /// Returns the packet that the part completes. A packet with a lost part is dropped.
     fn receive_part(
@@ -239,33 +209,29 @@ impl SenderState {
         now: Timestamp,
         connector: GatewayId,
         run: SenderRun,
-        class: Class,
         detector: &mut ReorderDetector,
         payload: &[u8],
     ) -> Option<Event> {
         let (header, part) = split_record(payload).ok()?;
         let PartHeader { received_micros, hop, offset, is_last, packet_number, needs_receipt } =
             header?;
-        let is_bulk = class == Class::Bulk;
-        let state = &mut self.reassemblers[usize::from(is_bulk)];
         if offset == 0 {
-            state.partial.clear();
-            state.packet_number = packet_number;
+            self.partial.clear();
+            self.packet_number = packet_number;
         }
-        let is_next =
-            offset as usize == state.partial.len() && packet_number == state.packet_number;
-        if !is_next || state.partial.len() + part.len() > MAX_PACKET_LENGTH {
+        let is_next = offset as usize == self.partial.len() && packet_number == self.packet_number;
+        if !is_next || self.partial.len() + part.len() > MAX_PACKET_LENGTH {
             return None;
         }
-        state.partial.extend_from_slice(part);
+        self.partial.extend_from_slice(part);
         if is_last && needs_receipt {
-            state.receipt.record_packet(packet_number);
+            self.receipt.record_packet(packet_number);
         }
         let received_at = Timestamp::from_nanos(received_micros.saturating_mul(1000)).min(now);
         is_last.then(|| Event::PassedPacket {
             received_at: received_at
-                - detector.record_packet(now, run, is_bulk, packet_number, &state.partial),
-            packet: std::mem::take(&mut state.partial),
+                - detector.record_packet(now, run, packet_number, &self.partial),
+            packet: std::mem::take(&mut self.partial),
             hop: PoolHop { sender: Some(connector), ..hop },
         })
     }
@@ -283,7 +249,6 @@ mod tests {
         tunnels: [SenderState; 2],
         detector: ReorderDetector,
         run_id: u64,
-        is_bulk: bool,
     }
 
     impl Receiver {
@@ -303,7 +268,6 @@ mod tests {
                 NOW,
                 GatewayId(1),
                 run,
-                if self.is_bulk { Class::Bulk } else { Class::Voice },
                 &mut self.detector,
                 &payload,
             )? {
@@ -325,32 +289,6 @@ mod tests {
         };
         assert_eq!([receive_part(1, 0), receive_part(2, 1)], [None, None]);
         assert_eq!([receive_part(3, 0), receive_part(3, 1)], [None, Some(vec![3, 3])]);
-    }
-
-    #[test]
-    fn voice_and_bulk_overtake_each_other_without_loss() {
-        let (mut receiver, mut packet) = (Receiver::default(), Vec::new());
-        let builder = etherparse::PacketBuilder::ipv4([10, 0, 0, 1], [10, 1, 0, 1], 64);
-        builder.udp(10_000, 10_000).write(&mut packet, &[]).unwrap();
-        let mut receive_part = |is_bulk, packet_number, range: std::ops::Range<usize>| {
-            let (offset, is_last) = (range.start as u32, range.end == packet.len());
-            let header = PartHeader {
-                packet_number,
-                offset,
-                is_last,
-                needs_receipt: true,
-                ..Default::default()
-            };
-            receiver.is_bulk = is_bulk;
-            receiver.receive_part(0, header, &packet[range]).map(|(_, age_ms)| age_ms)
-        };
-        assert_eq!(receive_part(true, 1, 0..10), None);
-        assert_eq!(receive_part(false, 2, 0..28), Some(0));
-        assert_eq!(receive_part(true, 1, 10..28), Some(150));
-        assert_eq!(receive_part(true, 4, 0..28), Some(0));
-        assert_eq!(receive_part(false, 3, 0..28), Some(0), "bulk must not expire voice");
-        let counts = receiver.tunnels[0].reassemblers.each_ref().map(|it| it.receipt.packet_count);
-        assert_eq!(counts, [2, 2]);
     }
 
     #[test]

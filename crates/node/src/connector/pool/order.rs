@@ -19,9 +19,8 @@ pub(super) struct SenderRun {
     pub(super) worker_index: u16,
 }
 
-/// The highest packet number per sender, source and destination: without bulk, and with it. Later
-/// fragments have no ports.
-type PacketNumbers = HashMap<(SenderRun, IpAddr, IpAddr), [u64; 2]>;
+/// The highest packet number per sender, source and destination. Later fragments have no ports.
+type PacketNumbers = HashMap<(SenderRun, IpAddr, IpAddr), u64>;
 
 #[derive(Default)]
 pub(super) struct ReorderDetector {
@@ -34,12 +33,10 @@ pub(super) struct ReorderDetector {
 impl ReorderDetector {
     /// Returns the age to add to `packet`: [`MAX_REALTIME_AGE`] if it is UDP and was overtaken. A
     /// real-time datagram then expires, and is reported to its sender. A routed one has no age.
-    /// A packet that `is_bulk` uses another receive queue, so it expires only other bulk.
     pub(super) fn record_packet(
         &mut self,
         now: Timestamp,
         sender: SenderRun,
-        is_bulk: bool,
         packet_number: u64,
         packet: &[u8],
     ) -> Duration {
@@ -54,10 +51,9 @@ impl ReorderDetector {
             self.current.clear();
         }
         let key = (sender, tuple.source.ip(), tuple.destination.ip());
-        let find_previous = || self.previous.get(&key).copied().unwrap_or_default();
-        let max_numbers =
-            &mut self.current.entry(key).or_insert_with(find_previous)[usize::from(is_bulk)..];
-        max_numbers.iter_mut().for_each(|number| *number = packet_number.max(*number));
-        if packet_number < max_numbers[0] { MAX_REALTIME_AGE } else { Duration::ZERO }
+        let find_previous = || self.previous.get(&key).copied().unwrap_or(0);
+        let max_number = self.current.entry(key).or_insert_with(find_previous);
+        *max_number = packet_number.max(*max_number);
+        if packet_number < *max_number { MAX_REALTIME_AGE } else { Duration::ZERO }
     }
 }
