@@ -127,6 +127,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | entry | subject | superseded |
 | --- | --- | --- |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | throughput before and after the fixes of the `bug-*.md` entries | |
+| [final-checks](final-checks.md) | the original scripts, the timed cases and a soak after those fixes | |
 | [fleet-on-one-machine](fleet-on-one-machine.md) | `failover-storm` and shares of `fleet-thin` after those fixes | |
 | [final-measurements](final-measurements.md) | the second release against the first, with every failed and void run | yes: earlier code |
 | [second-release-checks](second-release-checks.md) | the comparison with the first release, its open faults, and the final promise check | all but the final check: earlier code; its faults are traced in [false-resets](false-resets.md) and [differential-test](differential-test.md) |
