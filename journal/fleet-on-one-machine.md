@@ -18,3 +18,20 @@ and hosted shops. Each row is one run. `fleet-thin` had 6 hubs, 12 shop processe
 No run collapsed, reset a flow or lost a byte. Both runs of seed 41 had the most steal time; the miss of voice there is not
 traced. The violations of invariants 3 and 5 [were the lab's](bug-hosted-shop-misroutes-answers.md), by a reproduction with
 30 shops.
+
+## Commit `7ec8960`
+
+The same method, on another machine of that kind, alternately with `23df9d0`.
+
+| scenario | longest stall, ms | of payments and voice | added to the worst call, ms | verdict |
+| --- | --- | --- | --- | --- |
+| `failover-storm`, seed 41 | 422 | 84 | 58.2 | void: the harness was 21 ms late |
+| the same on `23df9d0` | 402 | 66 | 9.3 | passes |
+| seed 42 | 464 | 153 | 19.0 | passes |
+| the same on `23df9d0` | 444 | 70 | 21.1 | balance fails |
+| seed 43 | 395 | 69 | 12.1 | passes |
+| the same on `23df9d0` | 3,057 | 78 | 29.2 | stall and balance fail |
+| `fleet-thin`, 700 shops | 835 | 201 | 16.0 | passes |
+
+The void run had 151 s of steal time, and the others at most 62 s. Seed 41 has thus missed the 30 ms of voice in both of its runs
+with the fixes, each time with the most steal time. No run has separated the seed from the steal time.
