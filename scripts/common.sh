@@ -93,6 +93,8 @@ install_unstable_wireguard_go() {
 build_previous_release() {
     local commit=$1 directory=target/previous
     [[ -x $directory/nestgate-$commit ]] && return
+    # Two releases build in parallel, and tar fails if the other has just created this directory.
+    mkdir --parents "$directory"
     [[ -d $directory/$commit ]] || git archive --prefix "$directory/$commit/" "$commit" | tar --extract
     CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 cargo build --locked --package nestgate \
         --bin nestgate --manifest-path "$directory/$commit/Cargo.toml" --target-dir "$directory/$commit/target"
