@@ -46,4 +46,7 @@ sender of under 16 bytes per ACK, and that of a paused gateway, which cannot com
 
 ## Tests
 
-The two cases, and `buffers-1`, which counts the kernel's drops: 120 with `23df9d0`, and none now.
+The two cases, and `buffers-1`, which counts the kernel's drops: 120 with `23df9d0`, and usually none now.
+
+`buffers-1` is marked as open, because 4 of about 340 runs counted 1 to 5 drops. In the three that printed the counters, one was a
+`TCPRcvQDrop`. The case does not say whether the shop was paused then. The cause is not traced, and no fix was tried.
