@@ -1,6 +1,7 @@
 //! The TCP connections of proxied streams.
 
 mod handover;
+mod reader;
 mod receive_buffer;
 mod transfer;
 mod transit;
@@ -22,6 +23,7 @@ use socket2::Socket;
 use tracing::debug;
 
 pub(super) use self::handover::StreamState;
+use self::reader::ReadTimer;
 use self::receive_buffer::ReceiveBuffer;
 pub(super) use self::receive_buffer::limit_window_scale;
 pub(super) use self::transit::{ClosedTransit, TransitMessage};
@@ -40,14 +42,6 @@ const SEND_BUFFER_SIZE: i32 = 512 << 10;
 const TURN_SIZE: usize = 256 << 10;
 /// The first and the longest interval between checks for the application's TCP acknowledgement.
 const CONFIRM_INTERVALS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(64)];
-/// A loaded worker reads a slow one-way stream at this interval, so that its bytes cross the hub in
-/// larger batches. Bulk waits twice as long as the other classes.
-const SLOW_READ_INTERVAL: Duration = Duration::from_millis(40);
-/// A stream is slow below this many bytes per second (4 Mbit/s), averaged over `RATE_AVERAGE_TIME`.
-const MAX_SLOW_RATE: f32 = 500_000.0;
-const RATE_AVERAGE_TIME: Duration = Duration::from_millis(200);
-/// A read of under two packets suggests an interactive stream, which never waits.
-const MIN_SLOW_READ: usize = 2800;
 /// The most SYN-ACKs that are kept for a connection's first turn. Stray ones fill the table.
 const MAX_SYN_ACKS: usize = 4096;
 /// The most unwritten urgent bytes of a flow. As in TCP, a further one replaces the latest.
@@ -150,13 +144,7 @@ struct Stream {
     /// Sequence numbers written and confirmed. As in TCP, the end of stream counts as one.
     written: u64,
     confirmed: u64,
-    /// The bytes read in the present turn.
-    read_length: usize,
-    /// A decaying sum of the bytes read, as of `read_at`.
-    recent_length: f32,
-    read_at: Timestamp,
-    /// The socket is not read before this.
-    next_read_at: Timestamp,
+    read_timer: ReadTimer,
     /// The time of this stream's valid entry in `timers`.
     timer: Option<Timestamp>,
     confirm_interval: Duration,
@@ -219,10 +207,7 @@ impl Streams {
             has_closed_first: false,
             written: 0,
             confirmed: 0,
-            read_length: 0,
-            recent_length: 0.0,
-            read_at: Timestamp::ZERO,
-            next_read_at: Timestamp::ZERO,
+            read_timer: ReadTimer::default(),
             timer: None,
             confirm_interval: CONFIRM_INTERVALS[0],
             transit: None,
@@ -280,7 +265,7 @@ impl Streams {
         stream.is_readable |= event.is_readable() || event.is_read_closed();
         stream.needs_full_drain |= event.is_read_closed() || event.is_priority();
         // The timer of a postponed read gives the stream its turn.
-        let is_waiting = stream.timer == Some(stream.next_read_at)
+        let is_waiting = stream.timer == Some(stream.read_timer.get_read_time())
             && stream.is_writable
             && !stream.has_error
             && !stream.needs_full_drain;
@@ -445,8 +430,14 @@ impl Streams {
             .transit
             .as_ref()
             .map_or(u64::MAX, |it| it.get_confirmation_limit(&self.transits));
-        stream.is_queued =
-            stream.transfer(edge, now, urgent_offset, confirmation_limit, &mut self.buffer);
+        stream.is_queued = stream.transfer(
+            edge,
+            now,
+            urgent_offset,
+            confirmation_limit,
+            &mut self.buffer,
+            moderator,
+        );
         if let Some(transit) = &mut stream.transit {
             transit.exchange_aborts(edge, now, flow, &self.transits);
         }
@@ -462,19 +453,9 @@ impl Streams {
                 return self.close(flow, None);
             }
         }
-        if let length @ 1.. = std::mem::take(&mut stream.read_length) {
-            if length >= TURN_SIZE {
-                moderator.record_fast_stream();
-            }
-            stream.plan_next_read(
-                now,
-                length,
-                moderator.is_loaded() && edge.is_stream_one_way(flow),
-            );
-        }
         let confirm_at = (stream.confirmed < stream.written).then(|| now + stream.confirm_interval);
         let read_at =
-            (stream.is_readable && now < stream.next_read_at).then_some(stream.next_read_at);
+            Some(stream.read_timer.get_read_time()).filter(|&it| stream.is_readable && now < it);
         if stream.is_queued {
             self.backlogged.push_back(index);
         } else if let Some(time) = confirm_at.into_iter().chain(read_at).min()
@@ -493,19 +474,4 @@ fn take_syn_ack(syn_acks: &mut FxHashMap<FlowTuple, SynAck>, socket: &Socket) ->
     let source = to_ip_address(&socket.peer_addr().ok()?).ok()?;
     let destination = to_ip_address(&socket.local_addr().ok()?).ok()?;
     syn_acks.remove(&FlowTuple { source, destination })
-}
-
-impl Stream {
-    /// Postpones the next read if it `may_wait`, and the one of `length` bytes shows a slow stream.
-    fn plan_next_read(&mut self, now: Timestamp, length: usize, may_wait: bool) {
-        let pause = now - std::mem::replace(&mut self.read_at, now);
-        self.recent_length =
-            self.recent_length * (-pause.div_duration_f32(RATE_AVERAGE_TIME)).exp() + length as f32;
-        let is_slow = self.recent_length < MAX_SLOW_RATE * RATE_AVERAGE_TIME.as_secs_f32();
-        let may_wait = may_wait && !self.receive_buffer.is_window_limited(length);
-        if may_wait && is_slow && !self.is_readable && length >= MIN_SLOW_READ {
-            let factor = if self.class == Some(Class::Bulk) { 2 } else { 1 };
-            self.next_read_at = now + factor * SLOW_READ_INTERVAL;
-        }
-    }
 }

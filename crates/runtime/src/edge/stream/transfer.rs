@@ -8,7 +8,8 @@ use nestgate_wire::Timestamp;
 use tracing::debug;
 
 use super::{CONFIRM_INTERVALS, State, Stream, TURN_SIZE};
-use crate::socket::{get_unacknowledged_length, get_unread_length, is_at_urgent_mark};
+use crate::moderator::WakeupModerator;
+use crate::socket::get_unacknowledged_length;
 
 impl Stream {
     pub(super) fn complete_connect(&mut self) -> io::Result<()> {
@@ -34,6 +35,7 @@ impl Stream {
         urgent_offset: Option<u64>,
         confirmation_limit: u64,
         buffer: &mut [u8],
+        moderator: &mut WakeupModerator,
     ) -> bool {
         let mut has_more_output = false;
         match self.state {
@@ -53,10 +55,10 @@ impl Stream {
             self.is_input_closed = true;
         }
         self.confirm_delivery(edge, now, confirmation_limit);
-        self.read_from_application(edge, now, buffer) || has_more_output
+        self.read_from_application(edge, now, buffer, moderator) || has_more_output
     }
 
-    fn record_error(&mut self, error: &io::Error) {
+    pub(super) fn record_error(&mut self, error: &io::Error) {
         debug!(flow = self.flow.0, %error, "the application's connection failed");
         // `shutdown` returns ENOTCONN, and leaves the socket's error for `read`.
         let is_end_reliable =
@@ -117,7 +119,7 @@ impl Stream {
 
     fn add_written(&mut self, length: usize) {
         self.written += length as u64;
-        self.next_read_at = Timestamp::ZERO;
+        self.read_timer.cancel();
         self.confirm_interval = CONFIRM_INTERVALS[0];
     }
 
@@ -134,65 +136,5 @@ impl Stream {
             let is_finished = self.has_written_end && delivered == self.written;
             edge.confirm_delivery(now, self.flow, delivered - u64::from(is_finished), is_finished);
         }
-    }
-
-    fn read_from_application(
-        &mut self,
-        edge: &mut impl Edge,
-        now: Timestamp,
-        buffer: &mut [u8],
-    ) -> bool {
-        let mut budget = buffer.len();
-        while self.is_readable
-            && !self.has_read_end
-            && (now >= self.next_read_at || self.needs_full_drain)
-        {
-            if budget == 0 {
-                return true;
-            }
-            // A read stops before an urgent byte, unless that is its first. The first byte must
-            // therefore be in the queue before the test for the mark.
-            if !self.is_input_ordinary && !self.is_mark_reported {
-                if !self.is_input_closed && get_unread_length(&self.socket) == 0 {
-                    self.is_readable = false;
-                    break;
-                }
-                if is_at_urgent_mark(&self.socket) {
-                    self.is_mark_reported = true;
-                    edge.mark_urgent(self.flow);
-                }
-            }
-            let capacity = edge.poll_write_capacity(self.flow).min(budget);
-            if capacity == 0 {
-                if self.read_length == 0 && self.receive_buffer.has_size() {
-                    self.receive_buffer.compact_segments(&self.socket);
-                }
-                break;
-            }
-            match self.receive_buffer.read_bytes(&self.socket, &mut buffer[..capacity]) {
-                Ok(0) => {
-                    self.has_read_end = true;
-                    self.has_read_fin = self.state != State::Failed { is_end_reliable: false };
-                    if self.has_read_fin {
-                        edge.finish_stream(now, self.flow);
-                    }
-                }
-                Ok(length) => {
-                    edge.write_stream(now, self.flow, &buffer[..length]);
-                    budget -= length;
-                    self.is_mark_reported = false;
-                    self.is_input_ordinary = false;
-                    self.read_length += length;
-                    // A short read has emptied the socket, and epoll reports further data.
-                    self.is_readable = length == capacity || self.needs_full_drain;
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_readable = false,
-                Err(error) => {
-                    self.has_read_end = true;
-                    self.record_error(&error);
-                }
-            }
-        }
-        false
     }
 }
