@@ -13,11 +13,14 @@ mod moved_flows;
 mod payments;
 mod peer;
 mod queued_packets;
+mod receive;
 mod refusal_log;
 mod reopening;
 mod routed;
 mod routed_openings;
+mod send;
 mod tracker;
+mod turns;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -28,8 +31,6 @@ use nestgate_proxy::{
     Credentials, FlowId, FlowSummary, InnerPacket, ResourceBudget, Session, Side,
 };
 use nestgate_tunnel::{Path, PathSelector};
-use nestgate_wire::frame::RelayHeader;
-use nestgate_wire::packet::Priority;
 use nestgate_wire::{
     Class, ClassCounters, DropCause, DropCounters, GatewayId, HostClock, PublicKey, ResetReason,
     SecretKey, SpareCapacity, Timestamp, Transport,
@@ -49,11 +50,13 @@ use self::held_packets::HeldPackets;
 pub(crate) use self::interface::EdgeRole;
 use self::moved_flows::MovedFlows;
 pub(crate) use self::peer::Peer;
+use self::receive::ReceiveStage;
 pub(crate) use self::refusal_log::{RefusalCause, RefusalLog};
 use self::reopening::Reopenings;
 pub(crate) use self::reopening::{detach_unsent_streams, reopen_streams};
 pub(crate) use self::routed::RoutedPacket;
 use self::routed::RoutedState;
+use self::send::SendStage;
 pub(crate) use self::tracker::FragmentTable;
 use crate::message::ShopProfile;
 use crate::path_rules::make_path_rules;
@@ -67,11 +70,6 @@ pub(crate) const SESSION_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 /// The time between checks for tables that a burst has left too large.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
-
-/// What a turn of a session costs beyond the bytes that it sends, in bytes that take as long.
-const SESSION_COST: usize = 4096;
-/// The cost of the turns in one `advance` of sessions without urgent data: about 0.6 ms of work.
-const ADVANCE_BUDGET: usize = 384 << 10;
 
 /// The sessions of a shop or a connector.
 pub(crate) struct SessionTable<State> {
@@ -110,12 +108,12 @@ pub(crate) struct SessionTable<State> {
     indexes: FxHashMap<GatewayId, usize>,
     flows: FxHashMap<FlowHandle, (usize, FlowId)>,
     next_handle: u64,
-    work_queue: WorkQueue,
-    /// The sessions with payments, voice or control messages to send. It has no timers.
-    urgent_queue: WorkQueue,
+    /// When each session needs its next turn.
+    turn_timers: WorkQueue,
+    receive_stage: ReceiveStage,
+    send_stage: SendStage,
     /// The counters of sessions that have ended, and of packets that reached none.
     counters: [ClassCounters; 4],
-    buffer: Vec<u8>,
     release_at: Timestamp,
     rng: StdRng,
 }
@@ -150,10 +148,10 @@ impl<State> SessionTable<State> {
             indexes: FxHashMap::default(),
             flows: FxHashMap::default(),
             next_handle: 1,
-            work_queue: WorkQueue::default(),
-            urgent_queue: WorkQueue::default(),
+            turn_timers: WorkQueue::default(),
+            receive_stage: ReceiveStage::default(),
+            send_stage: SendStage::default(),
             counters: Default::default(),
-            buffer: Vec::new(),
             release_at: Timestamp::ZERO,
             rng: StdRng::from_rng(rng),
         }
@@ -190,7 +188,6 @@ impl<State> SessionTable<State> {
             uplinks: Default::default(),
             new_attachment: None,
             state,
-            segments: Default::default(),
             selector: PathSelector::default(),
             rules: Default::default(),
             needs_routes: true,
@@ -200,7 +197,8 @@ impl<State> SessionTable<State> {
         });
         self.peers[index].session.flows.set_budget(self.budget.clone());
         self.indexes.insert(id, index);
-        self.work_queue.mark_ready(index);
+        self.receive_stage.reset_session(index);
+        self.turn_timers.mark_ready(index);
         index
     }
 
@@ -212,6 +210,7 @@ impl<State> SessionTable<State> {
         tracing::info!(peer = peer.name, %reason, "session ended");
         peer.session.add_counters(&mut self.counters);
         self.indexes.remove(&peer.id);
+        self.receive_stage.reset_session(index);
         self.routed.remove_shop(peer.id);
     }
 
@@ -236,51 +235,6 @@ impl<State> SessionTable<State> {
         let result = change(&mut self.peers[index]);
         self.schedule_session(index);
         result
-    }
-
-    /// Like [`update`](Self::update), for packets, signals and confirmations of delivery. They give
-    /// the session a turn only if it has work.
-    pub(crate) fn pass_input(
-        &mut self,
-        now: Timestamp,
-        index: usize,
-        handle_input: impl FnOnce(&mut Peer<State>),
-    ) {
-        let peer = &mut self.peers[index];
-        peer.session.set_host_clock(self.host_clock);
-        handle_input(peer);
-        let turn_at = peer.session.get_turn_time();
-        if turn_at <= now || peer.needs_new_routes(now) {
-            self.schedule_session(index);
-        } else {
-            self.work_queue.set_timer(index, turn_at);
-            self.handle_events(index);
-        }
-    }
-
-    /// Handles the events of a session that has changed, and lets the next `advance` run it.
-    fn schedule_session(&mut self, index: usize) {
-        if self.peers[index].session.has_urgent_data() {
-            self.urgent_queue.mark_ready(index);
-        } else {
-            self.work_queue.mark_ready(index);
-        }
-        self.handle_events(index);
-    }
-
-    /// Takes an inner packet or a segment.
-    pub(crate) fn receive_packet(
-        &mut self,
-        now: Timestamp,
-        index: usize,
-        header: RelayHeader,
-        payload: &[u8],
-    ) {
-        self.realtime_packet_count += u64::from(header.realtime);
-        let RelayHeader { path, class, .. } = header;
-        let peer = &mut self.peers[index];
-        let Some(packet) = peer.segments.insert(now, path, payload) else { return };
-        self.pass_input(now, index, |peer| peer.session.handle_packet(now, path, class, packet));
     }
 
     /// Applies a policy to every session, before any of them sends again.
@@ -367,64 +321,6 @@ impl<State> SessionTable<State> {
         !self.flows.is_empty()
     }
 
-    /// Runs the sessions that have urgent data, and passes their packets to `emit`. With
-    /// [`Priority::Elastic`], it then runs the timers and a bounded number of the other sessions.
-    pub(crate) fn advance(
-        &mut self,
-        now: Timestamp,
-        lowest_priority: Priority,
-        mut emit: impl FnMut(GatewayId, &State, InnerPacket<'_>),
-    ) {
-        while let Some(index) = self.urgent_queue.pop_ready() {
-            self.run_session(now, index, Priority::Urgent, &mut emit);
-        }
-        if lowest_priority == Priority::Urgent {
-            return;
-        }
-        self.calls.handle_timeout(now);
-        self.refusals.advance(now);
-        if now >= self.release_at {
-            self.release_spare_capacity(now);
-        }
-        self.work_queue.expire_timers(now);
-        let mut cost = 0;
-        while cost < ADVANCE_BUDGET
-            && let Some(index) = self.work_queue.pop_ready()
-        {
-            cost += SESSION_COST + self.run_session(now, index, Priority::Elastic, &mut emit);
-        }
-        self.work_queue.discard_stale_timers();
-    }
-
-    /// Gives a session a turn, and returns the bytes that it has sent.
-    fn run_session(
-        &mut self,
-        now: Timestamp,
-        index: usize,
-        lowest_priority: Priority,
-        emit: &mut impl FnMut(GatewayId, &State, InnerPacket<'_>),
-    ) -> usize {
-        let Some(peer) = self.peers.get_mut(index) else { return 0 };
-        peer.session.set_host_clock(self.host_clock);
-        if peer.needs_new_routes(now) {
-            peer.update_routes(now, &mut self.rng);
-        }
-        let mut byte_count = 0;
-        let timeout = peer.session.advance(
-            now,
-            lowest_priority,
-            self.batch_time,
-            &mut self.buffer,
-            |packet| {
-                byte_count += packet.payload.len();
-                emit(peer.id, &peer.state, packet)
-            },
-        );
-        self.work_queue.replace_timer(index, timeout);
-        self.handle_events(index);
-        byte_count
-    }
-
     fn release_spare_capacity(&mut self, now: Timestamp) {
         self.release_at = now + RELEASE_INTERVAL;
         self.events.release_spare_capacity();
@@ -436,10 +332,6 @@ impl<State> SessionTable<State> {
             peer.handles.release_spare_capacity();
             peer.session.release_spare_capacity();
         }
-    }
-
-    pub(crate) fn poll_timeout(&self) -> Timestamp {
-        self.work_queue.poll_timeout().min(self.urgent_queue.poll_timeout())
     }
 
     pub(crate) fn sum_counters(&self) -> [ClassCounters; 4] {

@@ -7,8 +7,10 @@ mod handover;
 mod hubs;
 mod keyframes;
 mod queue_budget;
+mod receive;
 mod report;
 mod routed;
+mod send;
 mod test_load;
 mod turn;
 
@@ -16,11 +18,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
-use nestgate_wire::packet::Priority;
+use bytes::Bytes;
 use nestgate_wire::{
     Attachment, Class, ClassCounters, MAX_PATHS, PathSignal, PublicKey, ResetReason, Routes,
-    Timestamp, Transport, encode_record, split_record,
+    Timestamp, Transport,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -28,22 +29,17 @@ use rand::rngs::StdRng;
 pub use self::handover::SessionState;
 use self::hubs::HubState;
 use crate::datagram::{DatagramRefusal, DatagramSender, ReceiptLog};
-use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow::table::FlowTable;
 use crate::flow_descriptor::{FlowId, FlowProfile};
-use crate::message::{ApplicationHeader, DatagramHeader};
-use crate::packet::InnerPacket;
-use crate::quic::chunk::{StreamItem, split_chunk};
+use crate::message::ApplicationHeader;
 use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
 use crate::quic::tls::Credentials;
 use crate::routed::{RoutedQueue, UnconfirmedPackets};
-use crate::scheduler::{Copies, PathSender, Scheduler, SessionLimiter};
+use crate::scheduler::{Copies, PathSender, SessionLimiter};
 use crate::side::Side;
 
-/// The time between checks of subflows and idle flows.
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// A path counts as carrying routed flows for this long after a large routed packet.
 const ROUTED_HOLD: Duration = Duration::from_secs(1);
 /// The number of earlier instances of the peer that are refused.
@@ -51,7 +47,8 @@ const MAX_RETIRED_INSTANCES: usize = 32;
 
 /// One end of a session.
 ///
-/// After any input, drain [`poll_event`](Self::poll_event) and call [`advance`](Self::advance).
+/// After any input, drain [`poll_event`](Self::poll_event) and call [`run_turn`](Self::run_turn)
+/// and [`send_packets`](Self::send_packets).
 pub struct Session {
     /// The session's flows.
     pub flows: FlowTable,
@@ -86,6 +83,8 @@ pub struct Session {
     maintenance_at: Timestamp,
     /// Whether a packet or a signal has given the session work that no timer shows.
     needs_turn: bool,
+    /// The same for the scheduler alone.
+    needs_send: bool,
     incoming: Vec<Incoming>,
 }
 
@@ -149,6 +148,7 @@ impl Session {
             is_metered: false,
             maintenance_at: now,
             needs_turn: true,
+            needs_send: false,
             incoming: Vec::new(),
         }
     }
@@ -174,8 +174,8 @@ impl Session {
         let _span = tracing::trace_span!("path", path).entered();
         controller.handle_signal(now, signal, sent, total_rate);
         pacer.set_limits(now, controller.get_send_limits(now));
-        self.needs_turn |=
-            signal.is_suspect || signal.sample_packets.lost > 0 || self.has_elastic_backlog(path);
+        self.needs_turn |= signal.is_suspect || signal.sample_packets.lost > 0;
+        self.needs_send |= self.has_elastic_backlog(path);
         if has_resumed {
             self.subflows.resume_path(now, path, &mut self.flows);
             self.maintenance_at = now;
@@ -270,68 +270,6 @@ impl Session {
         }
     }
 
-    /// Takes a packet of the subflow with `path` and `class`, from a
-    /// [`SegmentJoiner`](crate::SegmentJoiner).
-    pub fn handle_packet(
-        &mut self,
-        now: Timestamp,
-        path: usize,
-        class: Class,
-        mut packet: BytesMut,
-    ) {
-        let Some(&generation) = packet.last() else { return };
-        packet.truncate(packet.len() - 1);
-        let index = SubflowIndex::new(path, class);
-        let Some(subflow) = self.subflows.find(index, generation) else {
-            return self.subflows.accept(
-                now,
-                index,
-                generation,
-                &self.paths[path].controller.signal,
-                &packet,
-            );
-        };
-        let mut incoming = std::mem::take(&mut self.incoming);
-        let result = subflow.handle_packet(now, packet, &mut incoming);
-        let mut instance = subflow.get_peer_instance();
-        let transmit_at = subflow.get_transmit_time();
-        self.subflows.idle_until[path] = self.subflows.idle_until[path].min(transmit_at);
-        let result = result.and_then(|()| {
-            incoming.drain(..).try_for_each(|item| match item {
-                Incoming::Stream(StreamItem::Instance(announced)) => {
-                    if instance.is_none() && self.accept_instance(announced) {
-                        self.subflows.promote_candidate(
-                            index,
-                            generation,
-                            announced,
-                            &mut self.flows,
-                        );
-                        instance = Some(announced);
-                        self.maintenance_at = now;
-                    } else if let (None, Some(subflow)) =
-                        (instance, self.subflows.find(index, generation))
-                    {
-                        let mut frame = Vec::new();
-                        encode_record(&DatagramHeader::Retired { instance: announced }, &mut frame);
-                        subflow.send_datagram(now, frame.into(), false);
-                        self.subflows.idle_until[path] = Timestamp::ZERO;
-                    }
-                    Ok(())
-                }
-                item if instance.is_some() => {
-                    self.handle_incoming(now, path, class, generation, item)
-                }
-                _ => Ok(()),
-            })
-        });
-        incoming.clear();
-        self.incoming = incoming;
-        if let Err(error) = result {
-            tracing::warn!(%error, "the peer violated the session protocol");
-            self.reset(ResetReason::ProtocolError);
-        }
-    }
-
     /// Queues a datagram that the kernel received at `received_at`. `traffic_class` holds its DSCP
     /// and ECN bits.
     pub fn send_datagram(
@@ -423,73 +361,6 @@ impl Session {
         self.maintenance_at = Timestamp::ZERO;
     }
 
-    /// Runs timers, passes the packets that may leave to `emit`, and returns when to call again.
-    /// `buffer` is scratch space. To save CPU time, video and bulk leave in bursts of `batch_time`.
-    /// They wait for the next call if `lowest_priority` is urgent.
-    pub fn advance(
-        &mut self,
-        now: Timestamp,
-        lowest_priority: Priority,
-        batch_time: Duration,
-        buffer: &mut Vec<u8>,
-        emit: impl FnMut(InnerPacket<'_>),
-    ) -> Timestamp {
-        self.needs_turn = false;
-        self.update_reachability(now);
-        if now >= self.maintenance_at {
-            let signals = self.paths.each_ref().map(|path| &path.controller.signal);
-            let connect_at = self.subflows.run_maintenance(now, signals, &mut self.flows);
-            self.maintenance_at = connect_at.min(now + MAINTENANCE_INTERVAL);
-            self.adjusted_routes = self.subflows.adjust_routes(now, &self.routes, signals);
-            self.subflows.withdraw_abandoned_elastic_chunks(
-                now,
-                &self.routes,
-                signals,
-                &mut self.flows,
-            );
-            self.datagrams.expire_queued(now);
-            self.measure_packet_queues();
-            self.flows.run_maintenance(now);
-            self.update_age_bounds();
-            self.paths.iter_mut().for_each(|path| path.update_class_shares(now));
-        }
-        if now >= self.datagrams.poll_timeout() {
-            self.datagrams.handle_timeout(now);
-        }
-        self.expire_routed_packets(now);
-        self.flows.advanced_at = now;
-        self.update_activity(now);
-        self.measure_loss(now);
-        let timeout = self
-            .update_hub_state(now)
-            .min(self.send_report(now, batch_time))
-            .min(self.maintenance_at)
-            .min(self.flows.release_deferred(now))
-            .min(self.datagrams.poll_timeout())
-            .min(self.unconfirmed_routed.poll_timeout());
-        let scheduler = Scheduler {
-            now,
-            lowest_priority,
-            batch_time: batch_time
-                .max(self.session_limiter.get_batch_time(now, self.subflows.credentials.side))
-                .as_secs_f64(),
-            routes: &self.adjusted_routes,
-            paths: &mut self.paths,
-            subflows: &mut self.subflows,
-            flows: &mut self.flows,
-            datagrams: &mut self.datagrams,
-            routed: &mut self.routed,
-            unconfirmed_routed: &mut self.unconfirmed_routed,
-            copies: &mut self.copies,
-            hub: None,
-            session_limiter: &mut self.session_limiter,
-            buffer,
-            emit,
-            timeout,
-        };
-        scheduler.run()
-    }
-
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<SessionEvent> {
         // The owner discards a closed flow, so its datagrams need their outcomes first.
@@ -570,89 +441,5 @@ impl Session {
             Side::Shop => self.is_attachment_unconfirmed = true,
             Side::Connector => self.attachment = None,
         }
-    }
-
-    fn handle_incoming(
-        &mut self,
-        now: Timestamp,
-        path: usize,
-        class: Class,
-        generation: u8,
-        item: Incoming,
-    ) -> Result<(), ProtocolError> {
-        match item {
-            Incoming::Stream(StreamItem::Data(flow, offset, data)) => {
-                self.needs_turn = true;
-                self.received_at = now;
-                self.peer.unreported_bytes += data.len() as u64;
-                self.flows.receive_chunk(now, flow, offset, data)?;
-            }
-            Incoming::Stream(StreamItem::Instance(_)) => {}
-            Incoming::Duplicate(length) => {
-                self.flows.counters[class as usize].stream_bytes_duplicated += length as u64
-            }
-            Incoming::Datagram(frame) => {
-                self.received_at = now;
-                let (header, payload) = split_record(&frame)
-                    .map_err(|_| ProtocolError::Malformed("datagram header"))?;
-                let Some(header) = header else { return Ok(()) };
-                let payload = frame.slice_ref(payload);
-                self.needs_turn |= !matches!(
-                    header,
-                    DatagramHeader::Application(_) | DatagramHeader::Chunks { .. }
-                );
-                match header {
-                    DatagramHeader::Report(report) => self.handle_report(now, path, report)?,
-                    DatagramHeader::Application(header) => {
-                        self.handle_datagram(now, header, payload)
-                    }
-                    DatagramHeader::Chunk { flow, offset } => {
-                        self.peer.unreported_bytes += payload.len() as u64;
-                        self.flows.receive_chunk(now, flow, offset, payload)?;
-                    }
-                    DatagramHeader::Chunks { number } => {
-                        self.record_chunk_packet(
-                            now,
-                            SubflowIndex::new(path, class),
-                            generation,
-                            number,
-                        );
-                        self.peer.unreported_bytes += frame.len() as u64;
-                        let mut chunks = payload;
-                        while !chunks.is_empty() {
-                            let (flow, offset, data) = split_chunk(&mut chunks)?;
-                            self.flows.receive_chunk(now, flow, offset, data)?;
-                        }
-                    }
-                    DatagramHeader::Retired { instance } => {
-                        if instance == self.subflows.local_instance {
-                            tracing::warn!(
-                                "another gateway with this key replaced the session; starting a new one"
-                            );
-                            self.reset(ResetReason::PeerLost);
-                        }
-                    }
-                    DatagramHeader::HubSuspect { standby } => {
-                        self.handle_suspicion(now, path, standby)
-                    }
-                    DatagramHeader::HubProbe(probe) => self.handle_probe(path, probe),
-                    DatagramHeader::TestLoad => self.peer.test_packet_count += 1,
-                    DatagramHeader::TestLoadRequest { path, duration_ms } => self.set_test_load(
-                        now,
-                        path.into(),
-                        Duration::from_millis(duration_ms.into()),
-                    ),
-                    DatagramHeader::Routed { number } => {
-                        if number != 0 {
-                            self.peer.routed_receipts.record(number.into(), false);
-                            self.add_error_credit();
-                        }
-                        self.flows.events.push_back(SessionEvent::Routed(payload))
-                    }
-                }
-            }
-        }
-        self.release_early_datagrams(now);
-        Ok(())
     }
 }

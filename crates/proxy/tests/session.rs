@@ -115,7 +115,8 @@ impl Pair {
                     session.handle_signal(now, path, make_signal(2 * delay));
                 }
                 self.read_lengths[end] += read_streams(session, &mut self.routed_packets);
-                session.advance(
+                session.run_turn(now, self.batch_times[end]);
+                session.send_packets(
                     now,
                     Priority::Elastic,
                     self.batch_times[end],

@@ -71,7 +71,7 @@ impl<State> SessionTable<State> {
             self.update(index, |peer| peer.session.flows.release_deferred_messages());
         }
         let peers = self.peers.iter_mut().map(|(index, peer)| {
-            self.work_queue.mark_ready(index);
+            self.turn_timers.mark_ready(index);
             PeerState {
                 name: peer.name.clone(),
                 key: peer.session.get_peer_key(),

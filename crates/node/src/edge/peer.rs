@@ -1,6 +1,6 @@
 //! One session of a shop or a connector, with its choice of paths.
 
-use nestgate_proxy::{FlowId, FlowSummary, SegmentJoiner, Session};
+use nestgate_proxy::{FlowId, FlowSummary, Session};
 use nestgate_tunnel::PathSelector;
 use nestgate_wire::{
     Attachment, Class, ClassCounters, FlowEnd, GatewayId, LinkKind, MAX_PATHS, PathSignal,
@@ -24,7 +24,6 @@ pub(crate) struct Peer<State> {
     /// An attachment that the role has not handled yet.
     pub(crate) new_attachment: Option<Attachment>,
     pub(crate) state: State,
-    pub(super) segments: SegmentJoiner,
     pub(super) selector: PathSelector,
     pub(super) rules: SessionRules,
     pub(super) needs_routes: bool,

@@ -396,7 +396,7 @@ impl<State> SessionTable<State> {
         let session = &mut self.peers[index].session;
         let mut classes = [Class::Bulk, Class::Video, Class::Payment].into_iter();
         if classes.any(|class| session.send_routed(now, class, 0, &error).is_ok()) {
-            self.work_queue.mark_ready(index);
+            self.turn_timers.mark_ready(index);
         }
     }
 

@@ -91,7 +91,7 @@ pub(crate) struct Pacer {
     pub(crate) shallow: ShallowBuffer,
     /// Whether traffic is waiting for this pacer.
     pub(crate) has_backlog: bool,
-    /// See [`Session::advance`](crate::Session::advance).
+    /// See [`Session::send_packets`](crate::Session::send_packets).
     pub(crate) batch_time: f64,
     /// Whether the latest packet filled the window.
     is_window_full: bool,

@@ -9,9 +9,11 @@ mod deferral;
 mod handover;
 mod isolation;
 mod peer_windows;
+mod receive;
 mod reopening;
 mod round_robin;
 mod scarcity;
+mod send;
 mod shedding;
 mod stalled_writers;
 #[cfg(test)]
@@ -20,7 +22,6 @@ mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::Bytes;
 use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Transport};
 
 use self::abort::PeerAbort;
@@ -30,7 +31,6 @@ use self::deferral::DeferredMessages;
 pub(crate) use self::handover::FlowTableState;
 use self::isolation::OwnerState;
 use self::reopening::Reopening;
-use self::round_robin::schedule_flow;
 use self::shedding::Shedding;
 use self::window::Window;
 pub use self::window::{BURST_SOCKET_BUFFER, INITIAL_SOCKET_BUFFER};
@@ -38,7 +38,7 @@ use crate::datagram::DatagramReceiver;
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow::budget::{Limit, Reservation, get_class_limit};
-use crate::flow::stream::{Delivery, Stream};
+use crate::flow::stream::Stream;
 use crate::flow_descriptor::{FlowId, FlowOpening, FlowProfile, FlowSummary, Owner};
 use crate::message::ControlMessage;
 use crate::side::Side;
@@ -263,101 +263,6 @@ impl FlowTable {
         }
     }
 
-    /// Appends bytes, at most the write capacity, to a stream.
-    pub fn write_stream(&mut self, id: FlowId, data: &[u8]) {
-        let id = self.release_opening(id);
-        let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.stream.is_send_finished)
-        else {
-            return;
-        };
-        if flow.window.credit > 0 || flow.stream.send.get_withheld_length() > 0 {
-            flow.window.credit = flow.window.credit.saturating_sub(data.len());
-            flow.stream.send.append_withheld(data);
-        } else {
-            flow.stream.send.append(data);
-        }
-        self.counters[flow.profile.class as usize].stream_bytes_accepted += data.len() as u64;
-        if !self.coalescer.defer_write(id, flow, data.len()) {
-            schedule_flow(&mut self.schedules, id, flow);
-        }
-        self.expect_burst(id, data.len());
-        self.add_buffered_bytes(data.len());
-    }
-
-    /// Makes the next byte urgent. The stream sends no further bytes until the peer knows that.
-    pub fn mark_urgent(&mut self, id: FlowId) {
-        let id = self.release_opening(id);
-        if let Some(flow) = self.flows.get_mut(&id) {
-            flow.window.add_urgent_mark();
-            // The marks are not kept.
-            flow.reopening = Reopening::Impossible;
-            let offset = flow.stream.send.get_end();
-            self.send_control(ControlMessage::Urgent { flow: id, offset });
-        }
-    }
-
-    /// Ends the local application's bytes.
-    pub fn finish_stream(&mut self, id: FlowId) {
-        let id = self.release_opening(id);
-        if let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.stream.is_send_finished) {
-            flow.stream.is_send_finished = true;
-            let length = flow.stream.send.get_end();
-            self.send_control(ControlMessage::Finish { flow: id, length });
-        }
-    }
-
-    /// The bytes that are next in order, and whether the end of stream follows them.
-    pub fn peek_stream(&self, id: FlowId) -> Option<([&[u8]; 2], bool)> {
-        let stream = &self.flows.get(&id)?.stream;
-        Some((stream.readable.as_slices().into(), stream.is_receive_finished()))
-    }
-
-    /// Removes bytes that the driver has written to the application.
-    pub fn consume_stream(&mut self, id: FlowId, length: usize) {
-        self.buffered_bytes -=
-            self.flows.get_mut(&id).map_or(0, |flow| flow.stream.consume(length));
-    }
-
-    /// Records that the application's host has `offset` bytes, and the end of stream if `finished`.
-    pub fn confirm_delivery(&mut self, id: FlowId, offset: u64, finished: bool) {
-        let Some(Flow { stream, profile, peer_abort, window, .. }) =
-            self.flows.get_mut(&id).map(Box::as_mut)
-        else {
-            return;
-        };
-        let offset = offset.min(stream.get_consumed_offset());
-        let is_finished =
-            finished && stream.is_receive_finished() && offset == stream.get_received_offset();
-        let delivered = Delivery { offset, is_finished };
-        if delivered > stream.delivered {
-            if stream.delivered == stream.announced {
-                self.unannounced.push(id);
-            }
-            window.record_peer_delivery(
-                self.advanced_at,
-                (offset - stream.delivered.offset) as usize,
-            );
-            self.unannounced_bytes += offset - stream.delivered.offset;
-            self.counters[profile.class as usize].stream_bytes_delivered +=
-                offset - stream.delivered.offset;
-            stream.delivered = delivered;
-            if peer_abort.is_some() {
-                self.complete_abort(id);
-            }
-        }
-    }
-
-    /// The bytes of a stream that the peer has acknowledged. The end of stream counts as one.
-    pub fn get_acknowledged_length(&self, id: FlowId) -> Option<u64> {
-        let stream = &self.flows.get(&id)?.stream;
-        Some(stream.send.get_start() + u64::from(stream.is_finish_acknowledged))
-    }
-
-    /// Whether the peer has acknowledged a stream's end.
-    pub fn is_finish_acknowledged(&self, id: FlowId) -> bool {
-        self.flows.get(&id).is_some_and(|flow| flow.stream.is_finish_acknowledged)
-    }
-
     /// The number of open flows.
     pub fn get_flow_count(&self) -> usize {
         self.flows.len()
@@ -390,43 +295,6 @@ impl FlowTable {
         self.reset_stalled_aborts(now);
         self.enforce_limits(now);
         self.grant_write_credits(now);
-    }
-
-    /// Takes a chunk from a subflow.
-    pub(crate) fn receive_chunk(
-        &mut self,
-        now: Timestamp,
-        id: FlowId,
-        offset: u64,
-        data: Bytes,
-    ) -> Result<(), ProtocolError> {
-        if id == FlowId::CONTROL {
-            self.control.receive(id, offset, data)?;
-            return self.read_control_messages(now);
-        }
-        if !self.is_local(id) && id.0 > self.highest_remote_id {
-            self.check_flow_count()?;
-            self.flows.entry(id).or_insert_with(|| Flow::new(now));
-        }
-        let length = data.len();
-        let Some(flow) = self.flows.get_mut(&id) else { return Ok(()) };
-        if flow.is_aborted && flow.opening.is_none() {
-            return Ok(());
-        }
-        flow.unanswered = UnansweredWrites::default();
-        let received_offset = flow.stream.get_received_offset();
-        let new_count = flow.stream.receive(id, offset, data)?;
-        self.counters[flow.profile.class as usize].stream_bytes_duplicated +=
-            (length - new_count) as u64;
-        let event = SessionEvent::Readable(id);
-        if flow.stream.get_received_offset() > received_offset
-            && flow.opening.is_some()
-            && self.events.back() != Some(&event)
-        {
-            self.events.push_back(event);
-        }
-        self.add_buffered_bytes(new_count);
-        Ok(())
     }
 
     pub(crate) fn get_stream_mut(&mut self, id: FlowId) -> Option<&mut Stream> {

@@ -18,7 +18,8 @@ use crate::quic::connection::{
 use crate::quic::direct::{DirectChannel, is_direct_packet};
 use crate::quic::handshake_repeater::{HandshakeRepeater, ResponseRepeater};
 use crate::quic::recovery::{LengthLimit, ProbeTimer, ReceivedPackets};
-use crate::quic::segment::{SEGMENT_MARKER, SegmentedPacket};
+use crate::quic::segment::SEGMENT_MARKER;
+use crate::quic::segmented_packet::SegmentedPacket;
 
 /// The most out-of-order pieces of a subflow's stream: 128 MB in full packets.
 const MAX_PIECES: usize = 100_000;

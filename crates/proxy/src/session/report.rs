@@ -103,20 +103,6 @@ impl Session {
         Ok(())
     }
 
-    /// Records an elastic subflow's packet for the next receipt, which a gap makes due earlier.
-    pub(super) fn record_chunk_packet(
-        &mut self,
-        now: Timestamp,
-        index: SubflowIndex,
-        generation: u8,
-        number: u64,
-    ) {
-        let Some(subflow) = self.subflows.find(index, generation) else { return };
-        subflow.elastic.received.insert(now, number);
-        let loss_at = subflow.elastic.received.get_next_loss_time(now);
-        self.peer.loss_at = loss_at.into_iter().chain(self.peer.loss_at).min();
-    }
-
     /// Sends a report if one is due, and returns when the next one is.
     pub(super) fn send_report(&mut self, now: Timestamp, batch_time: Duration) -> Timestamp {
         let report_at = self.get_report_time();

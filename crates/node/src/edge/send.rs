@@ -1,0 +1,93 @@
+//! The send stage of a worker: which session sends next, and when.
+
+use nestgate_proxy::InnerPacket;
+use nestgate_wire::packet::Priority;
+use nestgate_wire::{GatewayId, Timestamp};
+
+use super::SessionTable;
+use crate::work_queue::WorkQueue;
+
+/// What a visit of a session costs beyond the bytes that it sends, in bytes that take as long.
+const SESSION_COST: usize = 4096;
+/// The cost of the visits in one `advance` of sessions without urgent data: about 0.6 ms of work.
+const ADVANCE_BUDGET: usize = 384 << 10;
+
+/// The sessions that have packets to send.
+#[derive(Default)]
+pub(super) struct SendStage {
+    queue: WorkQueue,
+    /// The sessions with payments, voice or control messages to send. It has no timers.
+    urgent_queue: WorkQueue,
+    buffer: Vec<u8>,
+}
+
+impl SendStage {
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        self.queue.poll_timeout().min(self.urgent_queue.poll_timeout())
+    }
+}
+
+impl<State> SessionTable<State> {
+    /// Lets the session at `index` send at `send_at` or earlier.
+    pub(super) fn schedule_send(&mut self, now: Timestamp, index: usize, send_at: Timestamp) {
+        if send_at > now {
+            self.send_stage.queue.set_timer(index, send_at);
+        } else if self.peers[index].session.has_urgent_data() {
+            self.send_stage.urgent_queue.mark_ready(index);
+        } else {
+            self.send_stage.queue.mark_ready(index);
+        }
+    }
+
+    /// Lets the sessions with urgent data send. With [`Priority::Elastic`], a bounded number of the
+    /// others follows.
+    pub(super) fn run_send_stage(
+        &mut self,
+        now: Timestamp,
+        lowest_priority: Priority,
+        emit: &mut impl FnMut(GatewayId, &State, InnerPacket<'_>),
+    ) {
+        while let Some(index) = self.send_stage.urgent_queue.pop_ready() {
+            self.send_packets(now, index, Priority::Urgent, emit);
+        }
+        if lowest_priority == Priority::Urgent {
+            return;
+        }
+        self.send_stage.queue.expire_timers(now);
+        let mut cost = 0;
+        while cost < ADVANCE_BUDGET
+            && let Some(index) = self.send_stage.queue.pop_ready()
+        {
+            cost += SESSION_COST + self.send_packets(now, index, Priority::Elastic, emit);
+        }
+        self.send_stage.queue.discard_stale_timers();
+    }
+
+    /// Returns the bytes that the session has sent.
+    fn send_packets(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        lowest_priority: Priority,
+        emit: &mut impl FnMut(GatewayId, &State, InnerPacket<'_>),
+    ) -> usize {
+        if !self.peers.contains(index) {
+            return 0;
+        }
+        self.run_due_turn(now, index);
+        let (peer, mut byte_count) = (&mut self.peers[index], 0);
+        let send_at = peer.session.send_packets(
+            now,
+            lowest_priority,
+            self.batch_time,
+            &mut self.send_stage.buffer,
+            |packet| {
+                byte_count += packet.payload.len();
+                emit(peer.id, &peer.state, packet)
+            },
+        );
+        self.send_stage.queue.replace_timer(index, send_at);
+        self.handle_events(index);
+        byte_count
+    }
+}

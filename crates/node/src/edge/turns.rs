@@ -1,0 +1,80 @@
+//! Decides when each session has a turn. A turn runs at the start of the session's next visit by the
+//! send stage, so that no packet leaves under an outdated decision.
+
+use nestgate_proxy::InnerPacket;
+use nestgate_wire::packet::Priority;
+use nestgate_wire::{GatewayId, Timestamp};
+
+use super::{Peer, SessionTable};
+
+impl<State> SessionTable<State> {
+    /// Like [`update`](Self::update), for packets, signals and confirmations of delivery. They give
+    /// the session a turn only if it has to decide something.
+    pub(crate) fn pass_input(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        handle_input: impl FnOnce(&mut Peer<State>),
+    ) {
+        let peer = &mut self.peers[index];
+        peer.session.set_host_clock(self.host_clock);
+        handle_input(peer);
+        let turn_at = peer.session.get_turn_time();
+        if turn_at <= now || peer.needs_new_routes(now) {
+            return self.schedule_session(index);
+        }
+        let send_at = peer.session.get_send_time();
+        self.turn_timers.set_timer(index, turn_at);
+        self.schedule_send(now, index, send_at);
+        self.handle_events(index);
+    }
+
+    /// Handles the events of a session that has changed, and gives it a turn in the next `advance`.
+    pub(super) fn schedule_session(&mut self, index: usize) {
+        self.peers[index].session.request_turn();
+        self.schedule_send(Timestamp::ZERO, index, Timestamp::ZERO);
+        self.handle_events(index);
+    }
+
+    /// Runs the sessions that have urgent data, and passes their packets to `emit`. With
+    /// [`Priority::Elastic`], it then runs the timers and a bounded number of the other sessions.
+    pub(crate) fn advance(
+        &mut self,
+        now: Timestamp,
+        lowest_priority: Priority,
+        mut emit: impl FnMut(GatewayId, &State, InnerPacket<'_>),
+    ) {
+        self.turn_timers.expire_timers(now);
+        while let Some(index) = self.turn_timers.pop_ready() {
+            if self.peers.contains(index) {
+                self.schedule_session(index);
+            }
+        }
+        self.run_send_stage(now, lowest_priority, &mut emit);
+        self.turn_timers.discard_stale_timers();
+        if lowest_priority == Priority::Elastic {
+            self.calls.handle_timeout(now);
+            self.refusals.advance(now);
+            if now >= self.release_at {
+                self.release_spare_capacity(now);
+            }
+        }
+    }
+
+    /// Call it before the session at `index` sends.
+    pub(super) fn run_due_turn(&mut self, now: Timestamp, index: usize) {
+        let peer = &mut self.peers[index];
+        peer.session.set_host_clock(self.host_clock);
+        if peer.needs_new_routes(now) {
+            peer.update_routes(now, &mut self.rng);
+            peer.session.request_turn();
+        }
+        if peer.session.needs_turn() {
+            self.turn_timers.replace_timer(index, peer.session.run_turn(now, self.batch_time));
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Timestamp {
+        self.turn_timers.poll_timeout().min(self.send_stage.poll_timeout())
+    }
+}

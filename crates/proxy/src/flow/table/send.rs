@@ -1,0 +1,63 @@
+//! The bytes that local applications write to a session's streams.
+
+use super::FlowTable;
+use super::reopening::Reopening;
+use super::round_robin::schedule_flow;
+use crate::flow_descriptor::FlowId;
+use crate::message::ControlMessage;
+
+impl FlowTable {
+    /// Appends bytes, at most the write capacity, to a stream.
+    pub fn write_stream(&mut self, id: FlowId, data: &[u8]) {
+        let id = self.release_opening(id);
+        let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.stream.is_send_finished)
+        else {
+            return;
+        };
+        if flow.window.credit > 0 || flow.stream.send.get_withheld_length() > 0 {
+            flow.window.credit = flow.window.credit.saturating_sub(data.len());
+            flow.stream.send.append_withheld(data);
+        } else {
+            flow.stream.send.append(data);
+        }
+        self.counters[flow.profile.class as usize].stream_bytes_accepted += data.len() as u64;
+        if !self.coalescer.defer_write(id, flow, data.len()) {
+            schedule_flow(&mut self.schedules, id, flow);
+        }
+        self.expect_burst(id, data.len());
+        self.add_buffered_bytes(data.len());
+    }
+
+    /// Makes the next byte urgent. The stream sends no further bytes until the peer knows that.
+    pub fn mark_urgent(&mut self, id: FlowId) {
+        let id = self.release_opening(id);
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.window.add_urgent_mark();
+            // The marks are not kept.
+            flow.reopening = Reopening::Impossible;
+            let offset = flow.stream.send.get_end();
+            self.send_control(ControlMessage::Urgent { flow: id, offset });
+        }
+    }
+
+    /// Ends the local application's bytes.
+    pub fn finish_stream(&mut self, id: FlowId) {
+        let id = self.release_opening(id);
+        if let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.stream.is_send_finished) {
+            flow.stream.is_send_finished = true;
+            let length = flow.stream.send.get_end();
+            self.send_control(ControlMessage::Finish { flow: id, length });
+        }
+    }
+
+    /// The bytes of a stream that the peer has acknowledged. The end of stream counts as one.
+    pub fn get_acknowledged_length(&self, id: FlowId) -> Option<u64> {
+        let stream = &self.flows.get(&id)?.stream;
+        Some(stream.send.get_start() + u64::from(stream.is_finish_acknowledged))
+    }
+
+    /// Whether the peer has acknowledged a stream's end.
+    pub fn is_finish_acknowledged(&self, id: FlowId) -> bool {
+        self.flows.get(&id).is_some_and(|flow| flow.stream.is_finish_acknowledged)
+    }
+}
