@@ -178,7 +178,7 @@ impl Deployment {
     /// Adds a connector. It serves nothing until a service names it.
     pub fn add_connector(&mut self, name: &str) -> &mut ConnectorConfig {
         let (gateway, key) = self.add_gateway(Role::Connector, name);
-        self.policy.connectors.push(ConnectorEntry { name: name.to_owned(), key });
+        self.policy.connectors.push(ConnectorEntry { name: name.to_owned(), site: None, key });
         self.connectors.push_mut(ConnectorConfig {
             schema: CONFIG_SCHEMA,
             workers: None,

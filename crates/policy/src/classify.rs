@@ -277,7 +277,8 @@ fn matches_rule(rule: &Rule, group: &str, flow: &FlowDescriptor) -> bool {
         && matches_group(&rule.groups, group)
 }
 
-pub(crate) fn matches_group(groups: &[String], group: &str) -> bool {
+/// Whether the `groups` of a rule or a service select `group`. An empty list selects all.
+pub fn matches_group(groups: &[String], group: &str) -> bool {
     matches_any(groups, |listed| is_same_name(listed, group))
 }
 

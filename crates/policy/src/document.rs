@@ -51,6 +51,9 @@ pub struct PolicyDocument {
     /// Permitted links and their preference.
     #[serde(default, rename = "link_rule", skip_serializing_if = "Vec::is_empty")]
     pub link_rules: Vec<LinkRule>,
+    /// The order of the sites for some groups. The first match decides.
+    #[serde(default, rename = "site_rule", skip_serializing_if = "Vec::is_empty")]
+    pub site_rules: Vec<SiteRule>,
     /// Changes of the uplinks in the shops' own files.
     #[serde(default, rename = "uplink", skip_serializing_if = "Vec::is_empty")]
     pub uplinks: Vec<UplinkEntry>,
@@ -76,6 +79,7 @@ impl Default for PolicyDocument {
             breakout_rules: Vec::new(),
             rules: Vec::new(),
             link_rules: Vec::new(),
+            site_rules: Vec::new(),
             uplinks: Vec::new(),
         }
     }
@@ -87,7 +91,7 @@ impl Default for PolicyDocument {
 pub struct HubEntry {
     /// Its name, unique among all gateways.
     pub name: String,
-    /// Its failure domain. A shop's standby hub is in another site where possible.
+    /// Its data centre. A shop's standby hub is in another site where possible.
     #[serde(default = "get_default_site")]
     pub site: String,
     /// Where shops reach worker 0. Worker `i` listens on the port plus `i`.
@@ -122,8 +126,23 @@ impl HubEntry {
 pub struct ConnectorEntry {
     /// Its name, unique among all gateways.
     pub name: String,
+    /// The site of the hubs beside it. Without one, it counts as equally near to all hubs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     /// Its identity.
     pub key: PublicKey,
+}
+
+/// Orders the sites for the shops of some groups. Other shops use the nearest site.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteRule {
+    /// Matches the shop's group.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(deserialize_with = "deserialize_selector")]
+    pub groups: Vec<String>,
+    /// Sites in order of preference. Unlisted sites follow, nearest first.
+    pub prefer: Vec<String>,
 }
 
 /// Data-centre addresses, and the pool of connectors that reaches them.

@@ -25,10 +25,10 @@ mod validate;
 pub use access::{AccessRule, Action, Remote, Segment, ShopLan, hash_group};
 pub use address::{HubAddress, is_local_ip};
 pub use breakout::BreakoutRule;
-pub use classify::{Decision, Denial, FlowDescriptor, Policy};
+pub use classify::{Decision, Denial, FlowDescriptor, Policy, matches_group};
 pub use document::{
     ConnectorEntry, DEFAULT_METRICS_PORT, FIRST_USER_PORT, HubEntry, LinkRule, Opener,
-    POLICY_SCHEMA, PolicyDocument, Rule, Service,
+    POLICY_SCHEMA, PolicyDocument, Rule, Service, SiteRule,
 };
 pub use extension::Extensions;
 pub use keys::{KeyChain, MAX_KEY_ROTATIONS, Signature, SigningKey, VerifyingKey};
@@ -48,7 +48,7 @@ pub use uplink::{
     MonthlyBudget, UplinkConfig, UplinkEntry, UplinkOverrides, validate_interface_name,
     validate_uplinks,
 };
-pub use validate::{MAX_WORKERS, validate_hub};
+pub use validate::{MAX_CONNECTOR_SITES, MAX_WORKERS, validate_hub};
 
 /// Why a policy is rejected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use nestgate_wire::{PolicyVersion, decode_record_body};
 use serde::{Deserialize, Serialize};
 
+use crate::extension::{KEYS_SINCE_0_2, KEYS_SINCE_0_3};
 use crate::{Extensions, KeyChain, Policy, PolicyError, SigningKey, Stage, VerifyingKey};
 
 /// The largest signed policy: room for about 500 hubs and connectors and 1,000 rules.
@@ -40,6 +41,8 @@ pub struct PolicyMetadata {
     pub pushed_by: String,
     /// What signing has cut from the text, and from that of `stage`. Readers get the whole texts.
     pub extensions: [Extensions; 2],
+    /// The same for the keys that release 0.2.1 does not know. They are cut first.
+    pub newer_extensions: [Extensions; 2],
 }
 
 /// A policy text with its version and signature. Clones share the bytes.
@@ -62,17 +65,21 @@ enum Text {
 impl Text {
     /// Also restores the text of the stage in `metadata`.
     fn restore(bytes: &[u8], offset: usize, metadata: Option<&mut PolicyMetadata>) -> Option<Self> {
-        let Some(PolicyMetadata { stage, extensions: [own, staged], .. }) = metadata else {
+        let Some(PolicyMetadata { stage, extensions, newer_extensions, .. }) = metadata else {
             return Some(Self::Inline(offset));
         };
+        let [own, staged] = [0, 1].map(|index| [&extensions[index], &newer_extensions[index]]);
+        let restore_text = |[older, newer]: [&Extensions; 2], text: &str| {
+            newer.restore_text(&older.restore_text(text)?)
+        };
         if let Some(stage) = stage {
-            stage.text = staged.restore_text(&stage.text)?;
+            stage.text = restore_text(staged, &stage.text)?;
         }
-        if *own == Extensions::default() {
+        if own == [&Extensions::default(); 2] {
             return Some(Self::Inline(offset));
         }
         let rest = str::from_utf8(&bytes[offset..bytes.len() - SIGNATURE_BYTES]).ok()?;
-        Some(Self::Restored(own.restore_text(rest)?.into()))
+        Some(Self::Restored(restore_text(own, rest)?.into()))
     }
 }
 
@@ -93,9 +100,13 @@ impl SignedPolicy {
         let format = if metadata.is_some() { METADATA_FORMAT } else { PLAIN_FORMAT };
         let mut bytes = [MAGIC, &[format][..], &version.0.to_be_bytes()].concat();
         if let Some(metadata) = &mut metadata {
-            let texts = [Some(&mut text), metadata.stage.as_mut().map(|stage| &mut stage.text)];
-            metadata.extensions =
-                texts.map(|it| it.map(Extensions::cut_from_text).unwrap_or_default());
+            [metadata.newer_extensions, metadata.extensions] = [KEYS_SINCE_0_3, KEYS_SINCE_0_2]
+                .map(|keys| {
+                    let texts = [Some(&mut text), metadata.stage.as_mut().map(|it| &mut it.text)];
+                    texts.map(|it| {
+                        it.map(|it| Extensions::cut_from_text(it, &keys)).unwrap_or_default()
+                    })
+                });
             let record = postcard::to_vec(metadata).and_then(|body| postcard::to_vec(&body));
             bytes.extend(record.expect("every field has a postcard form"));
         }

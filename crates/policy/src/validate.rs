@@ -12,6 +12,8 @@ use crate::{
 pub const MAX_WORKERS: u16 = 64;
 /// The most services. A shop keeps a session with one connector per service.
 const MAX_SERVICES: usize = 64;
+/// The most sites with connectors. A shop measures its distance to each.
+pub const MAX_CONNECTOR_SITES: usize = 16;
 /// The most addresses of one hub on each side.
 const MAX_HUB_ADDRESSES: usize = 8;
 /// The highest DSCP: the field has six bits (RFC 2474).
@@ -43,6 +45,7 @@ pub(crate) fn validate_document(document: &PolicyDocument) -> Result<(), Documen
     for (index, hub) in document.hubs.iter().enumerate() {
         validate_hub(hub, &format!("hub.{index}"))?;
     }
+    validate_sites(document)?;
     let mut service_names = FxHashSet::default();
     for (index, service) in document.services.iter().enumerate() {
         let path = format!("service.{index}");
@@ -124,6 +127,29 @@ fn validate_identities(document: &PolicyDocument) -> Result<(), DocumentError> {
     Ok(())
 }
 
+fn validate_sites(document: &PolicyDocument) -> Result<(), DocumentError> {
+    let has_hub = |site: &str| document.hubs.iter().any(|hub| is_same_name(&hub.site, site));
+    let mut connector_sites = FxHashSet::default();
+    for (index, connector) in document.connectors.iter().enumerate() {
+        let (path, Some(site)) = (format!("connector.{index}"), &connector.site) else { continue };
+        require!(has_hub(site), path, "site", "no [[hub]] has the site {site:?}");
+        connector_sites.insert(normalize_name(site));
+        let is_in_range = connector_sites.len() <= MAX_CONNECTOR_SITES;
+        require!(is_in_range, path, "site", "at most {MAX_CONNECTOR_SITES} sites have connectors");
+    }
+    for (index, rule) in document.site_rules.iter().enumerate() {
+        let path = format!("site_rule.{index}");
+        validate_names(&rule.groups, &path, "groups")?;
+        require!(!rule.prefer.is_empty(), path, "prefer", "expected at least one site");
+        for (index, site) in rule.prefer.iter().enumerate() {
+            require!(has_hub(site), path, "prefer", "no [[hub]] has the site {site:?}");
+            let is_repeated = rule.prefer[..index].iter().any(|it| is_same_name(it, site));
+            require!(!is_repeated, path, "prefer", "{site:?} is listed twice");
+        }
+    }
+    Ok(())
+}
+
 fn validate_service(
     service: &Service,
     document: &PolicyDocument,
@@ -138,6 +164,14 @@ fn validate_service(
         require!(is_known, path, "connectors", "no [[connector]] is named {name:?}");
         let is_repeated = service.connectors[..index].contains(name);
         require!(!is_repeated, path, "connectors", "{name:?} is listed twice");
+    }
+    let members = document.connectors.iter().filter(|it| service.connectors.contains(&it.name));
+    let [with_site, without_site] = [true, false].map(|has_site| {
+        members.clone().find(|it| it.site.is_some() == has_site).map(|it| &it.name)
+    });
+    if let Some((with_site, without_site)) = with_site.zip(without_site) {
+        let message = format!("{with_site:?} has a `site`, so {without_site:?} needs one too");
+        return Err(DocumentError::new(format!("{path}.connectors"), message));
     }
     Ok(())
 }

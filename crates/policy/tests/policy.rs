@@ -325,3 +325,53 @@ fn uplink_entries_are_signed_but_outside_the_text_that_earlier_releases_parse() 
     let altered = SignedPolicy::from_bytes(bytes).unwrap().verify(&key.derive_verifying_key());
     assert_eq!(altered, Err(PolicyError::BadSignature));
 }
+
+fn add_connector_site(text: &str, site: &str) -> String {
+    text.replace("[[connector]]\nname = \"", &format!("[[connector]]\nsite = '{site}'\nname = \""))
+}
+
+#[test]
+fn invalid_sites_are_refused() {
+    let key = SecretKey::from_seed([9; 32]).derive_public_key();
+    let pool = build_text().replace("[\"connector-1\"]", "['connector-1', 'c2']")
+        + &format!("[[connector]]\nname = 'c2'\nkey = '{key}'");
+    let add_rule = |sites| format!("{}[[site_rule]]\nprefer = {sites}", build_text());
+    for (text, expected) in [
+        (add_connector_site(&build_text(), "defualt"), "no [[hub]] has the site \"defualt\""),
+        (add_connector_site(&pool, "default"), "\"c2\" needs one too"),
+        (add_rule("['north']"), "no [[hub]] has the site \"north\""),
+        (add_rule("['default', 'Default']"), "listed twice"),
+        (add_rule("[]"), "at least one site"),
+    ] {
+        let message = parse_policy(&text).unwrap_err().to_string();
+        assert!(message.starts_with("line ") && message.contains(expected), "{message}");
+    }
+}
+
+/// Release 0.2.1 restores only `extensions`, and rejects a text with an unknown key.
+#[test]
+fn sites_are_outside_the_text_that_release_0_2_1_restores() {
+    let rule = "[[site_rule]]\nprefer = ['default']\n[[uplink]]\nname = 'lte'";
+    let text = add_connector_site(&build_text(), "DEFAULT") + rule;
+    let key = SigningKey::from_seed([3; 32]);
+    let stage = Some(Stage { canaries: CanarySet::default(), text: text.clone() });
+    let metadata = PolicyMetadata { stage, ..PolicyMetadata::default() };
+    let signed = SignedPolicy::sign_with_metadata(&key, PolicyVersion(1), &text, Some(metadata));
+    let received = SignedPolicy::from_bytes(signed.as_bytes().to_vec()).unwrap();
+    assert_eq!(received.get_text().unwrap(), text);
+    let policy = received.verify(&key.derive_verifying_key()).unwrap();
+    assert_eq!(policy.get_candidate().unwrap().document().site_rules.len(), 1);
+
+    let (header, rest) = signed.as_bytes().split_at(16);
+    let (body, rest): (&[u8], _) = postcard::take_from_bytes(rest).unwrap();
+    let metadata = postcard::from_bytes(body).unwrap();
+    let metadata = PolicyMetadata { newer_extensions: Default::default(), ..metadata };
+    let record = postcard::to_vec(&postcard::to_vec(&metadata).unwrap()).unwrap();
+    let released = SignedPolicy::from_bytes([header, &record, rest].concat()).unwrap();
+    let staged_text = &released.get_metadata().unwrap().stage.as_ref().unwrap().text;
+    for text in [released.get_text().unwrap(), staged_text] {
+        assert!(
+            !text.contains("site") && parse_policy(text).unwrap().document().uplinks.len() == 1
+        );
+    }
+}

@@ -218,7 +218,7 @@ impl Deployment {
         };
         let document = PolicyDocument {
             hubs: hubs.to_vec(),
-            connectors: vec![ConnectorEntry { name: get_name(1), key: get_key(1) }],
+            connectors: vec![ConnectorEntry { name: get_name(1), site: None, key: get_key(1) }],
             services: vec![Service {
                 name: "applications".to_owned(),
                 connectors: vec![get_name(1)],

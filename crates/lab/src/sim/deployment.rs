@@ -63,7 +63,7 @@ impl Deployment {
         }
         for connector in 0..plan.connector_count {
             let (name, key) = create_identity(Role::Connector, connector);
-            document.connectors.push(ConnectorEntry { name, key });
+            document.connectors.push(ConnectorEntry { name, site: None, key });
         }
         let shops = plan.shops.iter().enumerate().map(|(index, shop)| {
             let (name, key) = create_identity(Role::Shop, index);

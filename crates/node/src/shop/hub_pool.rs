@@ -12,8 +12,8 @@ use rand::rngs::StdRng;
 
 use self::search::{DialSchedule, Search};
 use super::hub_link::{HubLink, update_states};
+use crate::compute_rank;
 use crate::message::ConnectorReport;
-use crate::rendezvous::compute_rank;
 use crate::select_worker;
 
 /// The number of healthy hubs to keep tunnels with. From [`LONG_RTT`] it is one more, because a dial

@@ -8,8 +8,8 @@ use nestgate_wire::{GatewayId, Timestamp};
 use super::Shop;
 use super::hub_link::HubLink;
 use super::rebalance::{LoadHistory, MOVE_DELAY};
+use crate::compute_rank;
 use crate::message::{Bottleneck, ConnectorState};
-use crate::rendezvous::compute_rank;
 
 /// The number of working connectors per service whose state the shop follows.
 const WATCHED_PER_SERVICE: usize = 2;
