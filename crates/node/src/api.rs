@@ -283,15 +283,20 @@ pub enum Liveness {
     Ended,
 }
 
-/// What a connector reaches.
+/// What a worker of a connector reaches.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Reachability {
+    /// The worker's index.
+    pub worker_index: u16,
     /// Whether it reaches any hub.
     pub has_hub: bool,
     /// By how much it must lower each metric to outrank what frozen connectors still publish.
     pub min_undercut: u8,
     /// The other connectors that it reaches, directly or through a hub.
     pub connectors: std::collections::BTreeSet<GatewayId>,
+    /// Present while both a hub and a connector are unreachable, as in a partition between sites:
+    /// the worker's shops whose active hub it reaches. The others may still use that connector.
+    pub attached_shops: Option<std::collections::BTreeSet<GatewayId>>,
 }
 
 /// The argument of [`Connector::pass_packet`](crate::Connector::pass_packet).

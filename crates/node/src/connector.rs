@@ -291,6 +291,12 @@ impl Connector {
     }
 }
 
+/// A path's signal covers the leg too, and stays valid while an idle shop sends no query.
+fn has_path(now: Timestamp, peer: &Peer<Downlink>) -> bool {
+    (0..MAX_PATHS).any(|path| peer.session.get_signal(path).is_up())
+        && !is_signal_overdue(now, peer)
+}
+
 /// Whether a shop has stopped naming this connector in its queries, as after a
 /// restart. Each query draws a signal, and only a shop on a metered uplink queries rarely.
 fn is_signal_overdue(now: Timestamp, peer: &Peer<Downlink>) -> bool {

@@ -103,6 +103,9 @@ pub(crate) enum Message {
     /// Secondary hub to shop, and from there to the active hub: the
     /// [`DownstreamVoice`](Self::DownstreamVoice) of a `connector` that the latter does not reach.
     RelayedVoice { connector: GatewayId, recent: crate::LossCounts },
+    /// Hub to a shop's connectors, after each query that names a connector which the hub does not
+    /// reach: whether it is that shop's active hub.
+    HubRole { shop: GatewayId, is_active: bool },
 }
 
 /// A message between an operator and a shop, which the hub cannot read.

@@ -27,6 +27,8 @@ pub(crate) struct Downlink {
     pub(super) routed_at: Option<Timestamp>,
     /// Whether a path counts as up only because of the standby hub. That expires after a time.
     pub(super) depends_on_standby: bool,
+    /// Whether the hub of `leg` has said that another is the shop's active hub.
+    pub(super) has_other_active_hub: bool,
     /// The attach counter that the shop has authenticated.
     attach_counter: Option<u32>,
     /// The hub of that attachment.
@@ -80,6 +82,14 @@ impl LegReceiver<'_> {
                     Ok(())
                 }
                 Message::Signal(signal) => self.handle_signal(signal),
+                Message::HubRole { shop, is_active } => {
+                    let peer =
+                        self.sessions.find_index(shop).map(|it| &mut self.sessions.peers[it]);
+                    if let Some(peer) = peer.filter(|peer| peer.state.leg == Some(self.leg)) {
+                        peer.state.has_other_active_hub = !is_active;
+                    }
+                    Ok(())
+                }
                 message @ (Message::PoolMembers(..)
                 | Message::PoolRelay { .. }
                 | Message::ConnectorExited { .. }
@@ -129,6 +139,7 @@ impl LegReceiver<'_> {
             peer.state.attach_counter = Some(attachment.counter);
             peer.state.hub = Some(attachment.hub);
             peer.state.handshake_leg = None;
+            peer.state.has_other_active_hub = false;
             peer.session.set_handshake_hub(None);
             if !attachment.graceful {
                 peer.reset_routes();

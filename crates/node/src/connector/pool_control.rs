@@ -8,9 +8,9 @@ use std::time::Duration;
 use nestgate_wire::{DropCause, GatewayId, Timestamp};
 
 use self::slow_members::SlowMembers;
-use super::Connector;
 use super::ownership::Ownership;
 use super::pool::relay::RelayAddress;
+use super::{Connector, has_path};
 use crate::ReceivedPacket;
 use crate::dialer::LocalIdentity;
 use crate::message::{Message, PoolMember};
@@ -63,18 +63,28 @@ impl Connector {
         control.frozen_undercuts.retain(|&id, _| is_listed(id) || Some(id) == deepest);
         let min_undercut =
             control.frozen_undercuts.values().max().map_or(0, |it| it.saturating_add(1));
-        let reachability = Reachability { has_hub, min_undercut, connectors };
+        let LocalIdentity { worker_index, run_id, .. } = self.identity;
+        let mut reachability =
+            Reachability { worker_index, has_hub, min_undercut, connectors, attached_shops: None };
         let is_failed = |id: &_| *id != pool.get_id() && !reachability.connectors.contains(id);
         let failed_count = pool.iter_connectors().filter(is_failed).count();
-        let depth = min_undercut.max(failed_count.try_into().unwrap_or(u8::MAX));
+        let mut depth = min_undercut.max(failed_count.try_into().unwrap_or(u8::MAX));
+        let reached_hubs =
+            BTreeSet::from_iter(working.iter().map(|&it| self.hubs.legs[it].dialer.hub));
+        if depth > 0 && self.hubs.legs.iter().any(|(_, it)| !reached_hubs.contains(&it.dialer.hub))
+        {
+            let peers = self.sessions.peers.iter().map(|(_, peer)| peer);
+            let attached = peers.filter(|it| has_path(now, it) && !it.state.has_other_active_hub);
+            reachability.attached_shops = Some(attached.map(|peer| peer.id).collect());
+            depth = depth.saturating_add(1);
+        }
         // The first worker's view decides the routes.
-        if depth > 0 && self.identity.worker_index == 0 {
+        if depth > 0 && worker_index == 0 {
             let message = Message::RouteUndercut { depth };
             self.hubs.send_message(&message, |_| true);
         }
         let unreached = self.hubs.legs.iter().filter(|(_, leg)| !leg.dialer.is_working());
         for hub in BTreeSet::from_iter(unreached.map(|(_, leg)| leg.dialer.hub)) {
-            let LocalIdentity { worker_index, run_id, .. } = self.identity;
             let connector = pool.get_id();
             pool.send_to_all(&Message::ConnectorAlive { connector, worker_index, run_id, hub });
         }

@@ -296,8 +296,29 @@ impl Hub {
         state.has_unconfirmed_announcement = false;
         self.send_answer(now, index, path);
         self.invite_to_previous_sessions(index);
+        self.send_hub_role(index);
         self.send_all_signals(now, index);
         self.forward_impairment_report(now, index);
+    }
+
+    /// A shop opens its flows through a connector that its active hub reaches. In a partition, the
+    /// routes to it must therefore lead to that hub's side.
+    fn send_hub_role(&mut self, index: usize) {
+        let (shop, query) = (self.shops.peers[index].key, &self.shops.peers[index].state.query);
+        let legs = &mut self.connectors;
+        let is_reachable = |&(id, _): &(GatewayId, bool)| {
+            let leg = legs.find_leg(id, shop);
+            leg.is_some_and(|leg| legs.table.peers[leg].state.state.is_reachable())
+        };
+        if query.connectors.iter().all(is_reachable) {
+            return;
+        }
+        for &(connector, _) in query.connectors.iter().filter(|watched| watched.1) {
+            if let Some(leg) = legs.find_leg(connector, shop) {
+                Message::HubRole { shop, is_active: query.is_hub_active() }
+                    .send(&mut legs.table.schedule_peer(leg).tunnel);
+            }
+        }
     }
 
     fn send_answer(&mut self, now: Timestamp, index: usize, path: usize) {

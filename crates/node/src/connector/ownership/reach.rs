@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
+use nestgate_wire::{GatewayId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::claim::ShopReach;
 use crate::connector::downlink::Downlink;
-use crate::connector::is_signal_overdue;
+use crate::connector::has_path;
 use crate::edge::{Peer, SessionTable};
 
 /// A path must have come or gone for this long before flows move because of it.
@@ -44,10 +44,4 @@ impl PathHistory {
             (false, _) => Some(ShopReach::Interrupted),
         }
     }
-}
-
-/// A path's signal covers the leg too, and stays valid while an idle shop sends no query.
-fn has_path(now: Timestamp, peer: &Peer<Downlink>) -> bool {
-    (0..MAX_PATHS).any(|path| peer.session.get_signal(path).is_up())
-        && !is_signal_overdue(now, peer)
 }
