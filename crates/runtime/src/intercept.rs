@@ -149,8 +149,8 @@ pub(crate) struct RuleInputs {
     pub(crate) shop_addresses: ShopAddresses,
     /// The latest result of [`bypass::list_destinations`].
     control_addresses: Vec<std::net::IpAddr>,
-    /// What a connector reaches; `None` for the first second of its run.
-    pub(crate) reachability: Option<Reachability>,
+    /// What each worker of a connector reaches; empty for the first second of its run.
+    pub(crate) reachability: Vec<Option<Reachability>>,
 }
 
 /// Keeps the kernel's rules equal to [`RuleInputs`].
@@ -293,8 +293,8 @@ impl Interception {
         }
         let mut expected = self.inputs.build_routes(plan, &devices);
         let inherited = routes.iter().filter(|route| route.table == PUBLISHED_TABLE);
-        let is_unsettled =
-            self.get_inheritance_end().is_some() || self.inputs.reachability.is_none();
+        let is_unsettled = self.get_inheritance_end().is_some()
+            || self.inputs.reachability.first().is_none_or(Option::is_none);
         if is_unsettled && inherited.clone().next().is_some() {
             // This process replaces another, whose routes must not flap.
             expected.retain(|route| route.table != PUBLISHED_TABLE);
@@ -414,7 +414,7 @@ impl RuleInputs {
                 && guard::has_confirmed_guard().unwrap_or(false),
             roster,
             shop_addresses: addresses,
-            reachability: None,
+            reachability: Vec::new(),
             control_addresses: Vec::new(),
         }
     }
@@ -432,9 +432,11 @@ impl RuleInputs {
                 self.shop_addresses = addresses;
             }
             Event::Reachability(reachability) => {
+                let Reachability { worker_index, has_hub, .. } = reachability;
                 let connector_count = reachability.connectors.len();
-                info!(reachability.has_hub, connector_count, "updating the published routes");
-                self.reachability = Some(reachability);
+                info!(worker_index, has_hub, connector_count, "updating the published routes");
+                self.reachability.resize(self.workers.len(), None);
+                self.reachability[usize::from(worker_index)] = Some(reachability);
             }
             _ => {}
         }
@@ -502,7 +504,7 @@ impl RuleInputs {
             (devices[0], &self.policy, &self.roster, self.id)
         {
             for (prefix, metric) in
-                published::list_published_prefixes(policy, roster, id, self.reachability.as_ref())
+                published::list_published_prefixes(policy, roster, id, &self.reachability)
             {
                 add_route(PUBLISHED_TABLE, prefix, metric, device);
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ipnet::IpNet;
-use nestgate_node::{Reachability, compute_rank};
+use nestgate_node::{Reachability, compute_rank, select_worker};
 use nestgate_policy::{Policy, Roster};
 use nestgate_wire::GatewayId;
 
@@ -15,12 +15,12 @@ const LAST_RESORT: u32 = 10_000;
 /// The prefixes of the shops that may use the connector `own_id`, each with its metric.
 ///
 /// A route serves all of a shop's services. So the shop's order covers all their connectors, those
-/// of its first service first.
+/// of its first service first. `reachability` has one element for each worker.
 pub(super) fn list_published_prefixes(
     policy: &Arc<Policy>,
     roster: &Roster,
     own_id: GatewayId,
-    reachability: Option<&Reachability>,
+    reachability: &[Option<Reachability>],
 ) -> Vec<(IpNet, u32)> {
     let texts: Vec<&Policy> = [&**policy].into_iter().chain(policy.get_candidate()).collect();
     let pools: Vec<_> = texts.iter().map(|text| list_pools(text)).collect();
@@ -42,7 +42,7 @@ pub(super) fn list_published_prefixes(
                 }
             }
             if own_rank.is_some() {
-                let metric = compute_metric(&preferred, reachability);
+                let metric = compute_metric(shop_id, &preferred, reachability);
                 published.extend(shop.prefixes.iter().map(|prefix| (prefix.trunc(), metric)));
                 break;
             }
@@ -61,15 +61,28 @@ fn list_pools(policy: &Policy) -> Vec<Vec<GatewayId>> {
 }
 
 /// The metric of a shop's routes, given the connectors that the shop prefers to this one.
-fn compute_metric(preferred: &[GatewayId], reachability: Option<&Reachability>) -> u32 {
-    let Some(reachability) = reachability.filter(|reachability| reachability.has_hub) else {
-        return LAST_RESORT + STEP * (1 + preferred.len() as u32);
+fn compute_metric(
+    shop: GatewayId,
+    preferred: &[GatewayId],
+    workers: &[Option<Reachability>],
+) -> u32 {
+    let base_metric = STEP * (1 + preferred.len() as u32);
+    let Some(reachability) = workers.first().and_then(Option::as_ref).filter(|it| it.has_hub)
+    else {
+        return LAST_RESORT + base_metric;
     };
     let live_count = preferred.iter().filter(|id| reachability.connectors.contains(id)).count();
     // A frozen connector keeps its routes, so the one that takes its position must undercut them.
     let failed_count = (preferred.len() - live_count) as u32;
     let undercut = failed_count.max(reachability.min_undercut.into());
-    STEP * (1 + live_count as u32) - undercut.min(STEP - 1)
+    let worker = workers[usize::from(select_worker(shop, workers.len() as u16))].as_ref();
+    match worker.and_then(|it| it.attached_shops.as_ref()).map(|it| it.contains(&shop)) {
+        None => STEP * (1 + live_count as u32) - undercut.min(STEP - 1),
+        // A silent connector may run behind the unreachable hub, and cannot get this one's packets.
+        Some(false) => base_metric,
+        // The shop may have skipped the live connectors that it prefers, which then lower nothing.
+        Some(true) => STEP - (undercut.max(1) + u32::from(live_count == 0)).min(STEP - 1),
+    }
 }
 
 #[cfg(test)]
@@ -81,12 +94,30 @@ mod tests {
         let ids = [1, 2, 3].map(GatewayId);
         let compute = |position: usize, frozen_count: usize| {
             let connectors = ids[frozen_count..].iter().copied().collect();
-            compute_metric(
-                &ids[..position],
-                Some(&Reachability { has_hub: true, min_undercut: 0, connectors }),
-            )
+            let reachability = Reachability { has_hub: true, connectors, ..Default::default() };
+            compute_metric(GatewayId(9), &ids[..position], &[Some(reachability)])
         };
         assert_eq!([compute(0, 0), compute(1, 1), compute(2, 2)], [10, 9, 8]);
         assert_eq!([compute(2, 0), compute(2, 1)], [30, 19]);
+    }
+
+    #[test]
+    fn partitioned_connector_lowers_only_the_metrics_of_attached_shops() {
+        let [silent, live, attached, other] = [1, 2, 8, 9].map(GatewayId);
+        let workers = [Some(Reachability {
+            has_hub: true,
+            min_undercut: 1,
+            connectors: [live].into(),
+            attached_shops: Some([attached].into()),
+            ..Default::default()
+        })];
+        for (preferred, expected) in
+            [(&[][..], [8, 10]), (&[silent], [8, 20]), (&[silent, live], [9, 30])]
+        {
+            assert_eq!(
+                [attached, other].map(|it| compute_metric(it, preferred, &workers)),
+                expected
+            );
+        }
     }
 }

@@ -90,7 +90,10 @@ impl VersionLog {
                 });
                 None
             }
-            WorkerEvent::Event(event @ (Event::ShopAddresses(_) | Event::Reachability(_))) => {
+            WorkerEvent::Event(event @ Event::Reachability(_)) => {
+                Some(Notification::RuleEvent(event))
+            }
+            WorkerEvent::Event(event @ Event::ShopAddresses(_)) => {
                 (index == 0).then_some(Notification::RuleEvent(event))
             }
             WorkerEvent::Event(Event::UplinksChanged(change)) => {
