@@ -18,7 +18,7 @@ use crate::store::copy_files;
 const MEMBER_DIRECTORIES: [&str; 3] = ["etcd/member-1", "etcd/member-2", "etcd/member-3"];
 const GATEWAY_NAMES: [&str; 5] = ["hub-1", "hub-2", "connector-1", "shop-1", "shop-3"];
 
-/// `name` is `version-N/BACKEND`, where `N` is the release's protocol version.
+/// `name` is `RELEASE/BACKEND`. `version-1` is commit `5796d34`, and `version-2` is release 0.1.0.
 fn extract_archive(name: &str) -> Fixture {
     let fixture = Fixture::create_empty();
     let root = env!("CARGO_MANIFEST_DIR");
@@ -84,14 +84,18 @@ fn check_deployment(fixture: &Fixture, network: &str) -> u64 {
     version
 }
 
-fn check_directory_deployment(release: &str, network: &str) {
-    let fixture = extract_archive(&format!("{release}/directory"));
+fn extract_directory_archive(name: &str) -> Fixture {
+    let fixture = extract_archive(name);
     for directory in fs::read_dir(fixture.get_path("store")).unwrap() {
         for file in fs::read_dir(directory.unwrap().path()).unwrap() {
             write_file_identity(&file.unwrap().path(), 16);
         }
     }
-    check_deployment(&fixture, network);
+    fixture
+}
+
+fn check_directory_deployment(release: &str, network: &str) {
+    check_deployment(&extract_directory_archive(&format!("{release}/directory")), network);
 }
 
 fn start_members(fixture: &Fixture) -> [Process; 3] {
@@ -131,12 +135,55 @@ fn directory_deployment_of_version_2_carries_traffic() {
 }
 
 #[test]
-fn etcd_deployment_of_version_2_carries_traffic_and_its_backup_is_restored() {
-    let fixture = extract_etcd_archive("version-2");
+fn directory_deployment_of_release_0_2_0_carries_traffic() {
+    check_directory_deployment("release-0.2.0", "127.0.75");
+}
+
+#[test]
+fn directory_deployment_of_release_0_2_1_carries_traffic() {
+    check_directory_deployment("release-0.2.1", "127.0.77");
+}
+
+/// Release 0.2.0 imported these names, which later releases treat as equal.
+#[test]
+fn shops_with_equal_folded_names_keep_their_keys() {
+    let fixture = extract_directory_archive("release-0.2.0/equal-folded-names");
+    let _hub = fixture.start_gateway("hub-1");
+    let names = ["Hauptstraße", "Hauptstrasse"];
+    for (index, name) in names.into_iter().enumerate() {
+        fixture.write_file("token", fixture.run_command(&format!("shops token {name}")));
+        let command = format!("enroll device-{index} --token-file token");
+        wait_until("the device enrolls", || fixture.is_successful(&command));
+    }
+    fixture.run_command("shops import shops.csv");
+    let shops: Vec<Value> =
+        serde_json::from_str(&fixture.run_command("shops list --json")).unwrap();
+    for name in names {
+        assert_eq!(shops.iter().find(|shop| shop["name"] == name).unwrap()["state"], "enrolled");
+    }
+}
+
+fn check_etcd_deployment(release: &str, network: &str) {
+    let fixture = extract_etcd_archive(release);
     let members = start_members(&fixture);
-    let version = check_deployment(&fixture, "127.0.74");
+    let version = check_deployment(&fixture, network);
     drop(members);
-    check_backup(&fixture, "127.0.74", version);
+    check_backup(&fixture, network, version);
+}
+
+#[test]
+fn etcd_deployment_of_version_2_carries_traffic_and_its_backup_is_restored() {
+    check_etcd_deployment("version-2", "127.0.74");
+}
+
+#[test]
+fn etcd_deployment_of_release_0_2_0_carries_traffic_and_its_backup_is_restored() {
+    check_etcd_deployment("release-0.2.0", "127.0.76");
+}
+
+#[test]
+fn etcd_deployment_of_release_0_2_1_carries_traffic_and_its_backup_is_restored() {
+    check_etcd_deployment("release-0.2.1", "127.0.78");
 }
 
 #[test]
