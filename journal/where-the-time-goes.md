@@ -1,0 +1,86 @@
+# Where the time goes at full size
+
+Each section is one run of the main job on several machines. A new one follows each large change.
+
+## Release 0.2.1, with one role per machine
+
+**Question:** before the redesign, how far is the fleet from the hardware's limit, and do the machines compute, wait or
+straggle?
+
+`fleet-wide` ran once: 4,200 shops, 63,000 flows and 40.2 Gbit/s offered, for 20 s of warm-up and 75 s. It had 156 shared
+virtual machines of 8 AMD EPYC cores: **66 hubs** of 2 workers, 42 connectors of 3 workers, and 48 machines with hosted
+shops and one shop process each. One hub was killed at 20 s, a policy was pushed at 40 s, and a third of the hubs were
+killed at 55 s.
+
+**The run is void.** The harness was 49 ms late at p99, and offered 83% of its schedule. No byte was lost, no flow was
+reset, and no payment failed after the warm-up. 69 datagrams were not refused in time; the ten that the report lists took
+2.1 s, all in the warm-up.
+
+### Against the limit
+
+The job runs for a fixed time, so its cost is the payload that arrives and the cores that carry it.
+
+| | measured | limit | how the limit is counted |
+| --- | --- | --- | --- |
+| payload | 35.0 Gbit/s | 40.2 | the offered load |
+| cores of hubs and connectors, without interrupts | 122.8 (hubs 50.0, connectors 72.8) | about 12 | 4,200 shops at 2.9 millicores, the cost of a C prototype with the same cryptography, system calls and TCP writes, on a faster CPU |
+| hub changes | at least 13,900, of which 9,400 in the first 10 s of traffic | about 1,500 | the shops of the killed hubs |
+
+### Phases
+
+| phase, per shop | half | 90% | last | 70 simulated shops without noise |
+| --- | --- | --- | --- | --- |
+| start: has a policy | not recorded | not recorded | 3.8 s | |
+| steady: round trip added to voice, p99 | 95 ms | 169 ms | 205 ms | 8 ms |
+| whole run: the same, median | 26 ms | 44 ms | 92 ms | |
+| whole run: the control stream, which passes no gateway; median and p99 | 18 and 88 ms | 32 and 160 ms | 70 and 672 ms | 0 |
+| steady: time added to a payment, p99 | 79 ms | 192 ms | 1,984 ms | |
+| steady: goodput | 87% | 24% | 1.4% | 99.5% |
+| hub crash: longest stall of payments and voice | 76 ms | 180 ms | 2,260 ms | |
+| policy push: acknowledged | 1,749 ms | 1,856 ms | 2,068 ms | |
+| loss of a site: longest stall of payments and voice | 82 ms | 149 ms | 1,421 ms | |
+| whole run: longest stall of any flow | 997 ms | 2,143 ms | 5,454 ms; 66 shops over 3 s | 349 ms |
+
+### What the machines did
+
+Mean cores of a machine's 8, sampled on each machine from 2 to 19 s:
+
+| | hubs | connectors | shops |
+| --- | --- | --- | --- |
+| computing: gateways in user space | 0.42 | 0.93 | 0.06 |
+| sending: gateways in the kernel | 0.38 | 0.80 | 0.05 |
+| the lab, with its hosted shops | 1.20 | 1.48 | 2.09 |
+| other, mostly the tunnel of the machines' own network | 1.33 | 1.32 | 0.88 |
+| on disk | 0 | 0 | 0 |
+| withheld by the host (steal): mean; worst machine | 1.55; 5.1 | 1.09; 4.0 | 1.62; 4.9 |
+| idle | 2.94 | 2.34 | 3.19 |
+| in addition: gateways waiting for a core | 0.28 | 0.65 | 0.08 |
+
+### Why the last shops were last
+
+Their machines were slower, and they did not move. The longest stall and the worst voice delivery were both on one
+connector whose host withheld 3.7 cores, which made its packets up to 0.6 s late. Shops on machines that paused for over
+a fifth of the time had a median goodput of 57%, against 94% on quiet machines.
+
+### What follows
+
+| finding | evidence | answer |
+| --- | --- | --- |
+| Gateways are busy with too much work per packet. | Ten times the limit's cores. A lightly loaded worker costs about 0.35 cores: twelve hubs took 4.5 to 4.9 cores for traffic that one carries on 0.7. | a fast path under the session |
+| Every hub worker has a leg to every connector worker. | 16,632 legs, and 1.6 packets per batch at a connector, against 14 with one hub. On one idle machine with 280 shops, three connectors took 25% more CPU time with 12 hubs than with one, and a hub 30% more with 12 connectors than with three (two runs each). | sites and cells |
+| The start of traffic caused a storm of hub changes. | Most had the cause "the previous hub does not reach a connector". Hub logs had over 100,000 changes of a leg's state. Shops reported about 4,100 failed payments that the checker did not see. | not traced |
+| The simulator does not reproduce the lost goodput. | With this run's noise, 70 simulated shops delivered 99%, and the worst 75 to 81%. | trace the tail on real processes |
+| With one role per machine, these machines cannot give a valid run. | Between eight idle ones, all to all, the one-way delay at p99 rose by 2 to 5 ms at up to 500 Mbit/s each, by 13 to 32 ms at 1,000, and by over 128 ms at 2,000 (seven of the eight). | a hub, its connectors and their shops on one machine |
+
+Eight such machines each ran a share of `hub-share` alone, once per size. All valid runs had voice within 14 ms:
+
+| shops | valid runs | worst call within 30 ms | cores of hub and connector |
+| --- | --- | --- | --- |
+| 70 | 5 of 8 | 7 of 8 | 1.0 to 1.3 |
+| 105 | 2 of 8 | 5 of 8 | 1.2 to 1.5 |
+| 140 | 1 of 8 | 4 of 8 | 1.7 to 2.5 |
+
+So about 60 machines could carry the fleet, with most traffic on no network.
+
+Hub logs were cut at 400 kB, which affected 39 of the 66, so the counts of events are lower bounds. The per-shop figures
+came from a patched `lab merge`.
