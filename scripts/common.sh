@@ -89,12 +89,13 @@ install_unstable_wireguard_go() {
     rm --recursive "$directory"
 }
 
-# Builds the release with commit $1 from the repository's history, as target/previous/nestgate-$1.
-build_previous_release() {
-    local commit=$1 directory=target/previous
+# Release 0.2.1, from which a fleet upgrades in place.
+LATEST_RELEASE_COMMIT=a86962d9
+
+# Builds that release from the repository's history, as target/previous/nestgate-COMMIT.
+build_latest_release() {
+    local commit=$LATEST_RELEASE_COMMIT directory=target/previous
     [[ -x $directory/nestgate-$commit ]] && return
-    # Two releases build in parallel, and tar fails if the other has just created this directory.
-    mkdir --parents "$directory"
     [[ -d $directory/$commit ]] || git archive --prefix "$directory/$commit/" "$commit" | tar --extract
     CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 cargo build --locked --package nestgate \
         --bin nestgate --manifest-path "$directory/$commit/Cargo.toml" --target-dir "$directory/$commit/target"

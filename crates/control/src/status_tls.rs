@@ -12,13 +12,13 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 use crate::tcp_fallback::{build_server_config, create_provider};
 
-/// A token with this prefix is sent and accepted only over TLS. Those of release 0.1.0 lack it,
-/// and must also work with gateways and clients that use them in clear.
+/// A token with this prefix is accepted only over TLS. Any other is also accepted in clear, for the
+/// scrapers of deployments that predate the prefix. Commands always use TLS.
 pub const TLS_TOKEN_PREFIX: &str = "ngtls1-";
 /// The DNS name in the certificate.
 pub const SERVER_NAME: &str = "nestgate";
 
-/// Whether `token` may be sent and accepted without TLS.
+/// Whether `token` is accepted without TLS.
 pub fn is_clear_text_permitted(token: &str) -> bool {
     !token.starts_with(TLS_TOKEN_PREFIX)
 }

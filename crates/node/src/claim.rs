@@ -58,8 +58,8 @@ pub enum FlowPresence {
     /// Nothing.
     #[default]
     Absent,
-    /// The connector answers no lookups, so only the packet itself can ask it.
-    Unknown,
+    /// Never sent. It keeps the numbers of the later variants on the wire.
+    Reserved,
     /// The remains of a TCP connection, such as a socket in `TIME_WAIT`.
     Closed,
     /// A held SYN, or a tracked routed flow.
@@ -153,14 +153,6 @@ impl LookupRequest {
 }
 
 impl Claim {
-    /// What is assumed of a connector that answers no lookups. It returns a packet that it declines.
-    pub(crate) const UNKNOWN: Self = Self {
-        presence: FlowPresence::Unknown,
-        reach: ShopReach::StablePath,
-        can_open: true,
-        is_draining: false,
-    };
-
     /// Whether the connector keeps the flow, whatever the others answer.
     pub(crate) fn is_conclusive(self, kind: LookupKind) -> bool {
         match (kind, self.presence) {
@@ -184,7 +176,6 @@ impl Claim {
         use {FlowPresence as Presence, ShopReach as Reach};
         Some(match (self.presence, self.reach) {
             (presence, _) if self.is_conclusive(kind) => u8::from(presence == Presence::Held),
-            (Presence::Unknown, _) if kind == LookupKind::Segment => 2,
             (Presence::Closed, _) if kind == LookupKind::Segment => 3,
             _ if kind == LookupKind::Segment => return None,
             (_, Reach::Interrupted) if self.has_flow() => 2,
@@ -273,7 +264,7 @@ fn find_conflict(kind: LookupKind, own_id: GatewayId, respondents: &[Respondent]
         match respondent.get_fresh_claim().map(|claim| claim.presence) {
             _ if respondent.id == own_id => {}
             None if respondent.is_awaited => verdict = Verdict::Wait,
-            None | Some(FlowPresence::Absent | FlowPresence::Unknown) => {}
+            None | Some(FlowPresence::Absent | FlowPresence::Reserved) => {}
             Some(_) if kind == LookupKind::SourcePort => return Verdict::Remote(respondent.id),
             Some(FlowPresence::Closed | FlowPresence::Held) => {}
             Some(FlowPresence::Answering) if !is_preferred => verdict = Verdict::Wait,

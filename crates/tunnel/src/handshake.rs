@@ -7,8 +7,7 @@ use nestgate_wire::packet::{
     Checksum, Cookie, MAX_UDP_PAYLOAD, MIN_UDP_PAYLOAD, Packet, TAG_LENGTH,
 };
 use nestgate_wire::{
-    DropCause, PRIORITY_VERSION, Role, SecretKey, VersionRange, decode_record_body, encode_message,
-    hash_with_label,
+    DropCause, Role, SecretKey, VersionRange, decode_record_body, encode_message, hash_with_label,
 };
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
@@ -52,15 +51,6 @@ pub struct SessionKeys {
     pub remote: HandshakeParameters,
     pub(crate) send: PacketKey,
     pub(crate) receive: PacketKey,
-    /// Whether the other side accepts packets that are marked as urgent.
-    pub(crate) marks_priority: bool,
-}
-
-impl SessionKeys {
-    /// Whether the other side answers challenges, and joins more than two fragments.
-    pub(crate) fn has_version_3_frames(&self) -> bool {
-        self.local.versions.negotiate_version(self.remote.versions) >= Some(3)
-    }
 }
 
 /// A handshake that waits for its response.
@@ -206,9 +196,7 @@ fn split_keys(
     let (send, receive) = if state.is_initiator() { (first, second) } else { (second, first) };
     let use_aes = local.has_aes && remote.has_aes;
     let (send, receive) = (PacketKey::new(&send, use_aes), PacketKey::new(&receive, use_aes));
-    let marks_priority =
-        local.versions.negotiate_version(remote.versions) >= Some(PRIORITY_VERSION);
-    SessionKeys { local, remote, send, receive, marks_priority }
+    SessionKeys { local, remote, send, receive }
 }
 
 fn compute_checksum(responder_key: &[u8; 32], message: &[u8]) -> Checksum {
@@ -216,13 +204,10 @@ fn compute_checksum(responder_key: &[u8; 32], message: &[u8]) -> Checksum {
 }
 
 #[cfg(test)]
-pub(crate) use self::tests::PARAMETERS;
-
-#[cfg(test)]
 mod tests {
     use super::*;
 
-    pub(crate) const PARAMETERS: HandshakeParameters = HandshakeParameters {
+    const PARAMETERS: HandshakeParameters = HandshakeParameters {
         versions: VersionRange { min: 2, max: 3 },
         role: Role::Shop,
         run_id: u64::MAX,

@@ -30,8 +30,7 @@ const EXTRA_COUNT_HOLD: Duration = Duration::from_secs(15);
 /// from then on.
 const OVERDUE_PING_INTERVAL: Duration = Duration::from_millis(8);
 const SILENT_PING_INTERVAL: Duration = Duration::from_millis(25);
-/// The longest timeout: a satellite with full buffers in both directions. Only a gateway of protocol
-/// version 2 reports more, because it counts its own pauses as delay.
+/// The longest timeout: a satellite with full buffers in both directions.
 const MAX_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Where no path answers, the cause is common to all, and no move helps. Shared hosts hold the packets
 /// of a virtual machine for up to 160 ms; with the timeout, this makes about 0.5 s on fiber.

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
-use nestgate_wire::frame::HALF_HEADER_LENGTH;
-use nestgate_wire::packet::{DATA_OVERHEAD, MAX_UDP_PAYLOAD, MIN_UDP_PAYLOAD};
+use nestgate_wire::packet::MIN_UDP_PAYLOAD;
 
 /// The size that a new path assumes and then tests (RFC 8899's `BASE_PLPMTU`, as for QUIC).
 const BASE_SIZE: usize = 1200;
@@ -12,9 +11,6 @@ const BASE_SIZE: usize = 1200;
 const SAFE_SIZE: usize = 548;
 /// What replaces a size that has failed.
 const FALLBACK_SIZES: [usize; 2] = [BASE_SIZE, SAFE_SIZE];
-/// The least size toward a peer that joins only two fragments.
-const MIN_HALF_SIZE: usize =
-    (MAX_UDP_PAYLOAD - DATA_OVERHEAD).div_ceil(2) + HALF_HEADER_LENGTH + DATA_OVERHEAD;
 /// Unanswered probes after which a size counts as too large (RFC 8899's `MAX_PROBES`). If a
 /// size up to `BASE_SIZE` is in use, loss is the likelier cause, so more leave in the same time.
 const MAX_PROBES: u8 = 3;
@@ -29,7 +25,6 @@ const MIN_RAISE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RAISE_INTERVAL: Duration = Duration::from_secs(300);
 
 pub(crate) struct MtuSearch {
-    floor: usize,
     ceiling: usize,
     confirmed: usize,
     /// Whether a probe of `confirmed` or of its predecessor is overdue, or many packets are.
@@ -77,10 +72,8 @@ struct UnconfirmedPackets {
 }
 
 impl MtuSearch {
-    /// `has_fragments` says whether the peer joins more than two fragments.
-    pub(crate) fn new(ceiling: usize, has_fragments: bool) -> Self {
+    pub(crate) fn new(ceiling: usize) -> Self {
         Self {
-            floor: if has_fragments { MIN_UDP_PAYLOAD } else { MIN_HALF_SIZE },
             ceiling,
             confirmed: BASE_SIZE,
             is_suspect: false,
@@ -98,15 +91,11 @@ impl MtuSearch {
 
     /// Discards all results.
     pub(crate) fn restart(&mut self, ceiling: usize) {
-        *self = Self {
-            floor: self.floor,
-            lost_probe_count: self.lost_probe_count,
-            ..Self::new(ceiling, true)
-        };
+        *self = Self { lost_probe_count: self.lost_probe_count, ..Self::new(ceiling) };
     }
 
     pub(crate) fn get_size(&self) -> usize {
-        if self.is_suspect { SAFE_SIZE.max(self.floor).min(self.confirmed) } else { self.confirmed }
+        if self.is_suspect { SAFE_SIZE.min(self.confirmed) } else { self.confirmed }
     }
 
     pub(crate) fn is_below_base_size(&self) -> bool {
@@ -159,7 +148,7 @@ impl MtuSearch {
 
     /// Records a sent packet that is no probe.
     pub(crate) fn record_sent(&mut self, now: Timestamp, size: usize) {
-        if size > self.floor {
+        if size > MIN_UDP_PAYLOAD {
             let unconfirmed = self.unconfirmed.get_or_insert(UnconfirmedPackets {
                 max_size: size,
                 first_sent_at: now,
@@ -205,8 +194,8 @@ impl MtuSearch {
     fn record_failure(&mut self, size: usize) {
         self.too_large = size;
         if size <= self.confirmed {
-            let fallback = FALLBACK_SIZES.into_iter().find(|it| (self.floor..size).contains(it));
-            self.confirmed = fallback.unwrap_or(self.floor);
+            let fallback = FALLBACK_SIZES.into_iter().find(|it| *it < size);
+            self.confirmed = fallback.unwrap_or(MIN_UDP_PAYLOAD);
             self.probe = fallback.map(Probe::for_present_size);
         } else if size == self.ceiling {
             // The MTU may have fallen since the latest test.
@@ -267,7 +256,7 @@ mod tests {
 
     #[test]
     fn search_follows_a_black_hole_and_its_repair() {
-        let (mut search, mut now) = (MtuSearch::new(1472, true), Timestamp::ZERO);
+        let (mut search, mut now) = (MtuSearch::new(1472), Timestamp::ZERO);
         let steps = [(1464, 2), (1252, 3), (1472, 310), (1172, 3), (228, 3), (600, 10), (1472, 20)];
         for (limit, duration_s) in steps {
             run_path(&mut search, &mut now, (limit, duration_s), true);
@@ -277,7 +266,7 @@ mod tests {
 
     #[test]
     fn overdue_probe_lowers_the_size_until_another_is_reported() {
-        let mut search = MtuSearch::new(1472, true);
+        let mut search = MtuSearch::new(1472);
         let sizes = [0, 1].map(|count| {
             search.poll_probe(Timestamp::ZERO + count * TIMEOUT, TIMEOUT, false);
             search.get_size()
@@ -291,7 +280,7 @@ mod tests {
         for (sent_count, reported_size, expected) in
             [(31, 100, BASE_SIZE), (32, 100, SAFE_SIZE), (32, 1100, BASE_SIZE)]
         {
-            let mut search = MtuSearch::new(BASE_SIZE, true);
+            let mut search = MtuSearch::new(BASE_SIZE);
             search.handle_feedback(Timestamp::ZERO, BASE_SIZE, TIMEOUT);
             (0..sent_count).for_each(|_| search.record_sent(Timestamp::ZERO, BASE_SIZE));
             search.handle_feedback(Timestamp::ZERO + 2 * TIMEOUT, reported_size, TIMEOUT);
@@ -301,7 +290,7 @@ mod tests {
 
     #[test]
     fn only_probes_above_the_reported_size_count_as_lost() {
-        let mut search = MtuSearch::new(1472, true);
+        let mut search = MtuSearch::new(1472);
         for (sequence, size) in [(2, 1472), (4, 1472), (6, 1336)] {
             search.record_sent_probe(sequence, size);
         }
@@ -311,13 +300,8 @@ mod tests {
 
     #[test]
     fn idle_path_only_finds_a_size_that_its_peer_can_join() {
-        for (limit, has_fragments, expected) in [
-            (1472, true, (1200, 1)),
-            (1172, true, (548, 6)),
-            (300, true, (228, 10)),
-            (300, false, (756, 5)),
-        ] {
-            let (mut search, mut now) = (MtuSearch::new(1472, has_fragments), Timestamp::ZERO);
+        for (limit, expected) in [(1472, (1200, 1)), (1172, (548, 6)), (300, (228, 10))] {
+            let (mut search, mut now) = (MtuSearch::new(1472), Timestamp::ZERO);
             let probe_count = run_path(&mut search, &mut now, (limit, 600), false);
             assert_eq!((search.get_size(), probe_count), expected);
         }

@@ -113,7 +113,6 @@ impl Path {
         index: usize,
         kind: TunnelKind,
         address: PathAddress,
-        keys: &SessionKeys,
     ) -> Self {
         Self {
             is_metered: false,
@@ -128,7 +127,7 @@ impl Path {
             arrivals: ArrivalFilter::default(),
             estimator: Estimator::default(),
             liveness: Liveness::new(now),
-            mtu: MtuSearch::new(address.get_max_payload(), keys.has_version_3_frames()),
+            mtu: MtuSearch::new(address.get_max_payload()),
             queues: ClassQueues::new(kind),
             send_at: [Timestamp::MAX; 2],
             check_at: Timestamp::ZERO,
@@ -657,13 +656,12 @@ impl Path {
         self.sent_sequence += 1;
         let start = buffer.len();
         let (key_index, sequence) = (keys.remote.key_index, self.sent_sequence as u32);
-        let is_marked = kind == PacketKind::Urgent && keys.marks_priority;
         let header = DataHeader {
             path: self.index,
             key_index,
             sequence,
             is_partly_encrypted: kind == PacketKind::PartlyEncrypted,
-            priority: if is_marked { Priority::Urgent } else { Priority::Elastic },
+            priority: if kind == PacketKind::Urgent { Priority::Urgent } else { Priority::Elastic },
         };
         Packet::Data(header).encode(buffer);
         buffer.extend((now.as_micros() as u32).to_be_bytes());

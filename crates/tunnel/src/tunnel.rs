@@ -88,7 +88,7 @@ impl Tunnel {
         address: PathAddress,
     ) -> &mut Path {
         let path = self.paths[index]
-            .get_or_insert_with(|| Box::new(Path::new(now, index, self.kind, address, &self.keys)));
+            .get_or_insert_with(|| Box::new(Path::new(now, index, self.kind, address)));
         path.set_address(address);
         path
     }
@@ -101,7 +101,6 @@ impl Tunnel {
         }
         let needs_validation = self.kind == TunnelKind::Uplinks
             && self.keys.local.role == Role::Hub
-            && self.keys.has_version_3_frames()
             && previous.is_none_or(|previous| previous.remote != source.remote);
         let path = self.set_path_address(now, index, source);
         if needs_validation {

@@ -29,7 +29,6 @@ const FEEDBACK: u8 = 2;
 const MESSAGE: u8 = 3;
 const FIRST_HALF: u8 = 4;
 const LAST_HALF: u8 = 5;
-/// From protocol version 3 on.
 const FRAGMENT: u8 = 6;
 const CHALLENGE: u8 = 7;
 const CHALLENGE_RESPONSE: u8 = 8;
@@ -75,7 +74,7 @@ pub struct FragmentHeader {
     pub id: u16,
     /// Less than `count`.
     pub index: u8,
-    /// The number of the frame's fragments. Protocol version 2 knows only two halves.
+    /// The number of the frame's fragments.
     pub count: u8,
 }
 

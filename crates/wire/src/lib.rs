@@ -35,7 +35,7 @@ pub use route::{
 };
 pub use signal::{PROBE_RTT_PERIOD, PacketCounts, PathCondition, PathSignal, PathState};
 pub use time::{DRIFT_DIVISOR, MAX_REALTIME_AGE, Timestamp};
-pub use version::{PRIORITY_VERSION, VersionRange};
+pub use version::VersionRange;
 
 /// Appends `message` to `buffer` in the postcard format.
 pub fn encode_message(message: &impl serde::Serialize, buffer: &mut Vec<u8>) {

@@ -22,7 +22,7 @@ const COOKIE: u8 = 0x12;
 const DATA: u8 = 0x20;
 /// A flag in the first byte of a data packet, above the path.
 const PARTLY_ENCRYPTED: u8 = 0x04;
-/// Another flag there, from protocol version 3 on.
+/// The flag in that byte for [`Priority::Urgent`].
 const URGENT: u8 = 0x08;
 /// The layout of handshake packets. The protocol version is negotiated inside them.
 const HANDSHAKE_FORMAT: u8 = 2;

@@ -13,12 +13,9 @@ pub struct VersionRange {
     pub max: u8,
 }
 
-/// The first version in which data packets show their [`Priority`](crate::packet::Priority).
-pub const PRIORITY_VERSION: u8 = 3;
-
 impl VersionRange {
     /// The versions of this release, in both layers.
-    pub const SUPPORTED: Self = Self { min: 2, max: 3 };
+    pub const SUPPORTED: Self = Self { min: 3, max: 3 };
 
     /// The highest version in both ranges.
     pub fn negotiate_version(self, other: Self) -> Option<u8> {

@@ -1,11 +1,10 @@
-"""If the new process crashes or hangs before it has connected, the previous program starts again.
+"""If the new process crashes before it has connected, the previous program starts again.
 
-Trigger: a connector of 0.2.0 is upgraded in place. The new process is killed after it has taken
-over, and before it has reached a shop. The previous program starts again, as documented.
+Trigger: a connector of the latest release is upgraded in place. The new process is killed after it
+has taken over, and before it has reached a shop. The previous program starts again, as documented.
 Expected: the connector carries what it carried before, also connections between two shops.
-Failure: the new process's routing rules and unreachable routes (table 28262) stay, and 0.2.0 never
-removes them. Every connection between shops fails from then on, also after a restart.
-CONTROL=1 upgrades to 0.2.0 itself, with the same crash. LATEST_RELEASE_BINARY is the path of 0.2.0.
+Failure: routing rules of the new process stay, which the previous program never removes.
+CONTROL=1 upgrades to the latest release itself, with the same crash.
 """
 
 import os
@@ -80,7 +79,7 @@ os.kill(int(find_successor()[1]), signal.SIGKILL)
 upgrade.join()
 print(results[0])
 assert "previous program" in results[0][1], "set-up failed: no rollback"
-assert is_reached(ECHO_ENDPOINT, 30), "set-up failed: 0.2.0 carries no traffic"
+assert is_reached(ECHO_ENDPOINT, 30), "set-up failed: no traffic after the rollback"
 
 is_served = is_reached(OTHER_SHOP, 30)
 print(run_shell("connector-1", "ip rule; ip route show table 28262 || true"))

@@ -1,10 +1,9 @@
-"""An upgrade keeps a gateway's service, whatever idle connections it has (UPG-1, UPG-7).
+"""An upgrade keeps a gateway's service, whatever idle connections it has.
 
-Trigger: a connector of 23df9d0 with the default memory limit has STREAM_COUNT idle connections,
-and is upgraded in place. CONTROL=1 upgrades it to 23df9d0 itself.
+Trigger: a connector of the latest release with the default memory limit has STREAM_COUNT idle
+connections, and is upgraded in place. CONTROL=1 upgrades it to that release itself.
 Expected: the connections stay open, and new bulk connections and payments work as before.
 Failure: each new bulk connection is refused for as long as the idle ones exist.
-LATEST_RELEASE_BINARY is the path of 23df9d0.
 """
 
 import os

@@ -1,11 +1,10 @@
-"""If the new process crashes before it has connected, the previous program runs as before (UPG-4).
+"""If the new process crashes before it has connected, the previous program runs as before.
 
-Trigger: that of admin-2, on a connector of 0.2.0 with `interfaces`. After the rollback, the
-operator adds the interface of a second server network to that list, and reloads 0.2.0.
+Trigger: that of admin-2, on a connector with `interfaces`. After the rollback, the operator adds
+the interface of a second server network to that list, and reloads the latest release.
 Expected: a server on that network reaches a till.
-Failure: the new process's routing rules 85 and 86 and the blackhole routes of table 28271 stay.
-0.2.0 never updates or removes them, so they silently drop all packets of the added interface.
-CONTROL=1 upgrades to 0.2.0 itself, with the same crash. LATEST_RELEASE_BINARY is the path of 0.2.0.
+Failure: routing rules of the new process stay, and silently drop the added interface's packets.
+CONTROL=1 upgrades to the latest release itself, with the same crash.
 """
 
 import os
@@ -65,7 +64,7 @@ time.sleep(0.3)
 os.kill(int(find_successor()[1]), signal.SIGKILL)
 upgrade.join()
 assert "previous program" in results[0][1], "set-up failed: no rollback"
-assert is_till_reached("app"), "set-up failed: 0.2.0 carries no traffic"
+assert is_till_reached("app"), "set-up failed: no traffic after the rollback"
 
 install_program(LATEST_RELEASE_BINARY)
 edit_config("connector-1", '["app0"]', '["app0", "app1"]')

@@ -1,18 +1,14 @@
-"""The first upgrade in a pool of three 23df9d0 connectors resets no connection.
+"""The first upgrade in a pool of three connectors of the latest release resets no connection.
 
 Trigger: the router sends a shop's packets to its second connector, while a server writes every
 0.1 ms. The shop's first connector, which has the connection, is upgraded, in each of ROUNDS rounds.
-CONTROL=1 runs the tested binary on all connectors. HAS_RESET_FILTER=1 applies the upgrade step of
-docs/upgrades.md.
+CONTROL=1 runs the tested binary on all connectors.
 Expected: the connection continues.
-Failure: the two old connectors have the bug of connectors-1. While only the third reaches the
-upgraded one, the second passes it the server's packets, and it answers them with a reset.
+Failure: a connector that does not yet reach the upgraded one answers the server with a reset.
 """
 
 import os
-import re
 import time
-from pathlib import Path
 
 from harness.case import BINARY, IS_CONTROL, get_option, report_verdict, wait_until
 from harness.cluster import (
@@ -25,7 +21,7 @@ from harness.cluster import (
     launch_gateway,
     route_to_connectors,
 )
-from harness.nodes import is_alive, run_shell
+from harness.nodes import is_alive
 from harness.sockets import open_stream
 
 OLD_BINARY = BINARY if IS_CONTROL else os.environ["LATEST_RELEASE_BINARY"]
@@ -40,19 +36,12 @@ def restart_connector(number):
     assert wait_s is not None, "set-up failed: the connectors do not reach each other"
 
 
-def install_reset_filter(number):
-    manual = (Path(__file__).parents[3] / "docs/upgrades.md").read_text()
-    run_shell(f"connector-{number}", re.search(r"sudo (nft 'add table.*?')", manual, re.DOTALL)[1])
-
-
 build_topology(
     shop_count=1, hub_count=2, connector_count=3, has_etcd=False, has_lte=False, has_delay=False
 )
 launch_cluster()
 for number in CONNECTORS:
     restart_connector(number)
-    if get_option("HAS_RESET_FILTER", 0):
-        install_reset_filter(number)
 first, second, _ = sorted(CONNECTORS, key=get_published_metric)
 route_to_connectors([second])
 failed_count = 0

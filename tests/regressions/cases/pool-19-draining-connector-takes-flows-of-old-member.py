@@ -1,7 +1,7 @@
-"""A draining connector takes no new connection while one of 23df9d0 can (HOST-5, UPG-7).
+"""A draining connector takes no new connection while one of the latest release can.
 
-Trigger: in a pool of two, the shop's second connector runs 23df9d0. The first has an open
-connection, and drains. A server connects to a device through each of them as the next hop.
+Trigger: in a pool of two, the shop's second connector runs the latest release. The first has an
+open connection, and drains. A server connects to a device through each of them as the next hop.
 CONTROL=1 runs the tested binary on both.
 Expected: the second connector carries the new connections, so they outlast the first one's exit.
 Failure: it passes the SYN to the first, which opens the connection, and resets it at its exit.

@@ -1,10 +1,10 @@
-"""A pool works with any route while some of its connectors run the previous release.
+"""A pool works with any route while some of its connectors run the latest release.
 
-Trigger: of three connectors, first one and then two run PREVIOUS_BINARY, in each position of the
+Trigger: of three connectors, first one and then two run that release, in each position of the
 shop's order. CONTROL=1 runs the tested binary on all.
 Expected: through each connector as the next hop, new connections and queries work in both
 directions, and open connections continue.
-Failure: a connector of the previous release answers no lookups, so its packets wait in vain.
+Failure: the two releases disagree on a flow's owner, so its packets are dropped or reset.
 """
 
 import os
@@ -24,7 +24,7 @@ from harness.cluster import (
 )
 from harness.sockets import is_echoed, open_socket, start_echo_server, start_socket_thread
 
-PREVIOUS_BINARY = BINARY if IS_CONTROL else os.environ["PREVIOUS_BINARY"]
+OLD_BINARY = BINARY if IS_CONTROL else os.environ["LATEST_RELEASE_BINARY"]
 CONNECTORS = (1, 2, 3)
 ENDPOINTS = {"lan-1": ECHO_ENDPOINT, "app": (get_lan_address(1), 2222)}
 
@@ -37,7 +37,7 @@ def answer_queries(server):
 def restart_connectors(old_connectors):
     for number in CONNECTORS:
         kill_gateway(f"connector-{number}")
-        binary = PREVIOUS_BINARY if number in old_connectors else BINARY
+        binary = OLD_BINARY if number in old_connectors else BINARY
         launch_gateway(f"connector-{number}", binary=binary)
     time.sleep(3)
     wait_s = wait_until(lambda: sorted(map(get_published_metric, CONNECTORS)) == [10, 20, 30], 15)

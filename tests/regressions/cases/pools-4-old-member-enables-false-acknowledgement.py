@@ -1,8 +1,8 @@
 """`acknowledged_bytes` of the flow log are in the far host's receive queue, even if the connector
 is then killed.
 
-Trigger: a pool of three in the middle of a rollout: one connector still runs 23df9d0, whose binary
-LATEST_RELEASE_BINARY names. A TCP connection between two shops uses only the other two connectors.
+Trigger: a pool of three in the middle of a rollout: one connector still runs the latest release.
+A TCP connection between two shops uses only the other two connectors.
 Its sender writes 200,000 bytes while the receiver's shop is offline, and the receiver's connector
 is then paused for 5 s, and killed.
 Expected: the receiver has at least the bytes that the sender's shop counts as acknowledged.

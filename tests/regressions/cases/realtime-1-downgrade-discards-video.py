@@ -1,10 +1,9 @@
 """In an upgrade, also backward, real-time datagrams are delivered in time or refused.
 
 Trigger: a camera sends video datagrams (DSCP 34), 100 per second, and the shop is upgraded in
-place to release 0.1.0, whose program is PREVIOUS_BINARY.
+place to the latest release.
 Expected: each datagram arrives, or draws an ICMP error.
-Failure: those of the 3 s after the handover vanish. The inherited rules still select the video
-socket, which 0.1.0 never reads.
+Failure: the inherited rules select a socket that the successor never reads.
 CONTROL=1 upgrades to the same release instead.
 """
 
@@ -66,7 +65,7 @@ start_socket_thread(read_numbers, camera, socket.MSG_ERRQUEUE, refused)
 sender = start_thread(send_datagrams)
 time.sleep(1)
 PROGRAM.unlink()
-shutil.copy(BINARY if IS_CONTROL else os.environ["PREVIOUS_BINARY"], PROGRAM)
+shutil.copy(BINARY if IS_CONTROL else os.environ["LATEST_RELEASE_BINARY"], PROGRAM)
 exit_status, output = upgrade_gateway("shop-1")
 assert exit_status == 0, output
 sender.join()

@@ -4,8 +4,7 @@ Trigger: a pool of two connectors of the tested binary, and a shop of LATEST_REL
 RTT of 200 ms. Its connector gets SIGTERM while a till starts a payment every 10 ms, in turn through
 a [[forward]] and with `early_accept`.
 Expected: each payment is answered, as when all gateways run either release.
-Failure: the connector now refuses these openings and expects the shop to open them again, which
-that release cannot do. The till gets a reset for each payment of one round trip.
+Failure: the connector refuses these openings, and the shop does not open them again.
 CONTROL=1 runs the tested binary on the shop too.
 """
 

@@ -1,7 +1,8 @@
-"""A reset between two shops arrives, also if a connector returns to 23df9d0 just then (TCP-10).
+"""A reset between two shops arrives, also if a connector is downgraded just then.
 
-Trigger: connector-2 runs 23df9d0. Devices in a shop of connector-1 each send a request to a server
-in a shop of connector-2 and abort, one every 50 ms. After the last, connector-1 is downgraded.
+Trigger: connector-2 runs the latest release. Devices in a shop of connector-1 each send a request
+to a server in a shop of connector-2 and abort, one every 50 ms. After the last, connector-1
+returns to that release.
 Expected: the server gets every reset.
 Failure: the resets of the last second are pending at the handover. The successor sends them before
 it has a tunnel to connector-2, and drops them.

@@ -1,8 +1,7 @@
 """A status token does not cross the network in clear, also if it is from release 0.1.0.
 
 Trigger: the deployment has a token without the prefix `ngtls1-`. The operator asks a hub of this
-release, and then hubs of both earlier releases. A scraper asks the first one without TLS, as it did
-before.
+build, and then one of the latest release. A scraper asks the first one without TLS.
 Expected: every request is answered, and the operator's first one does not show the token.
 Failure: it does.
 CONTROL=1 gives the token the prefix, and asks only with the operator's command.
@@ -67,7 +66,7 @@ with run_hub(BINARY):
     assert packets, "set-up failed: no capture"
     faults += ["the token is in clear"] * any(TOKEN.encode() in it for it in packets)
     faults += ["the scraper is refused"] * (not IS_CONTROL and not is_scraped())
-for variable in () if IS_CONTROL else ("PREVIOUS_BINARY", "LATEST_RELEASE_BINARY"):
-    with run_hub(os.environ[variable]):
-        faults += [f"no status from {variable}"] * (not is_answered())
+if not IS_CONTROL:
+    with run_hub(os.environ["LATEST_RELEASE_BINARY"]):
+        faults += ["no status from the latest release"] * (not is_answered())
 report_verdict(not faults, "; ".join(faults) or "the token is encrypted, and every hub answers")

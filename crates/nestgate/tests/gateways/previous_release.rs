@@ -14,9 +14,9 @@ use crate::network::*;
 use crate::upgrade::{assert_clean_exit, echo_messages};
 
 #[test]
-#[ignore = "needs NESTGATE_PREVIOUS_BINARY, which scripts/test builds"]
+#[ignore = "needs LATEST_RELEASE_BINARY, which scripts/test builds"]
 fn roles_upgrade_in_any_order_without_a_reset() {
-    let program = PathBuf::from(std::env::var_os("NESTGATE_PREVIOUS_BINARY").unwrap());
+    let program = PathBuf::from(std::env::var_os("LATEST_RELEASE_BINARY").unwrap());
     let roles = [&HUB_NAMES[..], &CONNECTOR_NAMES, &SHOP_NAMES];
     for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
         upgrade_gateways(program.clone(), &order.map(|index| roles[index]).concat());
@@ -71,7 +71,7 @@ fn upgrade_gateways(previous_program: PathBuf, names: &[&'static str]) {
     });
 }
 
-/// Only protocol version 3 carries voice in direct packets. A handover may lose a datagram.
+/// A handover may lose a datagram.
 fn assert_call_passes([device, server]: &[UdpSocket; 2]) {
     for (sender, receiver) in [(device, server), (server, device)] {
         let payload = rand::random::<u64>().to_be_bytes();

@@ -29,15 +29,18 @@ fn extract_archive(name: &str) -> Fixture {
     fixture
 }
 
-/// Makes an extracted file the original: writes the identity that format version 1 derives from
-/// the inode number and the creation time. Otherwise the store would count as restored.
-fn write_file_identity(path: &Path, offset: u64) {
-    let file = File::options().write(true).open(path).unwrap();
-    let metadata = file.metadata().unwrap();
+/// What format version 1 derives from the inode number and the creation time of `path`.
+fn compute_file_identity(path: &Path) -> [u8; 8] {
+    let metadata = path.symlink_metadata().unwrap();
     let created =
         metadata.created().map_or(0, |it| it.duration_since(UNIX_EPOCH).unwrap().as_nanos());
-    let identity = metadata.ino().rotate_left(32) ^ created as u64;
-    file.write_all_at(&identity.to_be_bytes(), offset).unwrap();
+    (metadata.ino().rotate_left(32) ^ created as u64).to_be_bytes()
+}
+
+/// Makes an extracted file the original. Otherwise the store would count as restored.
+fn write_file_identity(path: &Path, offset: u64) {
+    let file = File::options().write(true).open(path).unwrap();
+    file.write_all_at(&compute_file_identity(path), offset).unwrap();
 }
 
 /// Starts every gateway, and waits until both shops carry a connection.
@@ -108,6 +111,11 @@ fn extract_etcd_archive(release: &str) -> Fixture {
     let fixture = extract_archive(&format!("{release}/etcd"));
     for directory in MEMBER_DIRECTORIES {
         write_file_identity(&fixture.get_path(directory).join("data/identity"), 0);
+        // From 0.2.1 on, a marker names the inode of a symbolic link.
+        let link = fixture.get_path(directory).join("data/etcd/member/identity");
+        if link.is_symlink() {
+            fs::write(link.with_file_name("marker"), compute_file_identity(&link)).unwrap();
+        }
     }
     fixture
 }

@@ -308,10 +308,7 @@ impl Connector {
         } else if own_claim.is_conclusive(key.kind) {
             Verdict::Local
         } else {
-            // A connector that answers no lookups passes a new flow here because of the shop's order
-            // alone. It gets the packet back from one that drains, and declines by passing it again.
-            let is_returned = own_claim.is_draining && packet.hop.count == 1;
-            if let Some(sender) = packet.hop.sender.filter(|_| !was_held && !is_returned) {
+            if let Some(sender) = packet.hop.sender.filter(|_| !was_held) {
                 ownership.record_sender(now, attempt, sender);
             }
             match ownership.find_known_owner(now, attempt) {

@@ -270,14 +270,6 @@ impl Pool {
         Some(self.find_link(connector, shop)?.started_at)
     }
 
-    /// The reachable connectors whose release answers no lookups. One can repeat.
-    pub(super) fn iter_members_without_lookups(&self) -> impl Iterator<Item = GatewayId> {
-        self.links.iter().filter(|link| link.is_usable()).filter_map(|link| {
-            let member = self.members.find_worker(link.dialer.hub, link.worker_index);
-            member?.source_ports.is_none().then_some(link.dialer.hub)
-        })
-    }
-
     /// What that worker has last reported.
     pub(super) fn find_member(&self, connector: GatewayId, shop: GatewayId) -> Option<Member> {
         self.members.find_member(connector, shop).copied()
@@ -413,7 +405,7 @@ impl Pool {
         dialer.handle_packet(now, identity, received, |_, item| {
             let Received::Message(bytes) = item else { return };
             match Message::parse(bytes) {
-                Ok(Message::PoolClock { micros, receipt, source_ports }) => {
+                Ok(Message::PoolClock { micros, receipt, source_ports: Some(source_ports) }) => {
                     self.members.record_report(now, connector, worker, source_ports);
                     self.unconfirmed.handle_receipt(receipts, receipt);
                     let peer_time = Timestamp::from_nanos(micros.saturating_mul(1000));

@@ -7,15 +7,12 @@ use nestgate_wire::{Class, ClassCounters, GatewayId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::Connector;
-use super::legs::Leg;
 use crate::LossCounts;
 use crate::health::{REPORT_INTERVAL, RecentVoice};
 use crate::message::Message;
 
 /// A hub keeps a report for two of the shops' intervals, so a lost one leaves no gap.
 const VOICE_REPORT_INTERVAL: Duration = REPORT_INTERVAL.checked_div(2).expect("2 is not zero");
-/// The first protocol version whose hubs all read these messages.
-const FIRST_VERSION: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct VoiceReporter {
@@ -65,7 +62,7 @@ impl Connector {
             if self.find_active_leg(shop).is_some() {
                 self.send_to_active_hub(shop, &message);
             } else {
-                self.hubs.send_message(&message, reads_reports);
+                self.hubs.send_message(&message, |_| true);
             }
         }
     }
@@ -76,15 +73,8 @@ impl Connector {
 
     fn send_to_active_hub(&mut self, shop: GatewayId, message: &Message) {
         let leg = self.find_active_leg(shop);
-        let is_current = |leg: &usize| self.hubs.legs.get(*leg).is_some_and(reads_reports);
-        if let Some(path) = leg.filter(is_current).and_then(|leg| self.hubs.schedule_path(leg)) {
+        if let Some(path) = leg.and_then(|leg| self.hubs.schedule_path(leg)) {
             message.send_on(path);
         }
     }
-}
-
-/// A hub of an earlier release would count the messages as malformed packets.
-fn reads_reports(leg: &Leg) -> bool {
-    let tunnel = leg.dialer.tunnel.as_ref();
-    tunnel.is_some_and(|it| it.get_handshake_parameters().1.versions.max >= FIRST_VERSION)
 }

@@ -46,11 +46,6 @@ impl Connector {
         }
     }
 
-    /// The reachable connectors whose release ignores those messages. One can repeat.
-    pub fn list_members_without_transit_messages(&self) -> Vec<GatewayId> {
-        self.ownership.iter().flat_map(|it| it.pool.iter_members_without_lookups()).collect()
-    }
-
     /// Whether `id` names this connector in its pool.
     pub fn has_id(&self, id: GatewayId) -> bool {
         self.ownership.as_ref().is_some_and(|it| it.pool.get_id() == id)

@@ -7,7 +7,6 @@ use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::{Class, MAX_PATHS, Timestamp};
 
 use super::Shop;
-use super::hub_link::HubLink;
 use crate::message::Uplink;
 use crate::shop_event::ShopEvent;
 use crate::uplinks::{find_lowest_class, get_budget_bytes};
@@ -46,7 +45,7 @@ impl Shop {
     pub(super) fn update_uplinks(&mut self, now: Timestamp) {
         let denies_payments = self.list_payment_denials();
         let progress_times = std::array::from_fn(|index| {
-            let links = self.hubs.links.iter().filter(|link| reports_removed_uplinks(link));
+            let links = self.hubs.links.iter().filter(|link| link.answer.is_some());
             let paths = links.filter_map(|link| link.dialer.get_path(index));
             let paths = paths.filter(|path| path.is_up() && !denies_payments[index]);
             paths.filter_map(Path::get_progress_time).max()
@@ -69,18 +68,7 @@ impl Shop {
         self.apply_uplinks(now);
         let is_absent = |index: usize| self.uplink_readings[index].is_interface_absent;
         let problem = self.uplink_plan.describe_problem(now, is_absent, |index| {
-            if denies_payments[index] {
-                "may not carry payments"
-            } else if self
-                .hubs
-                .links
-                .iter()
-                .any(|link| link.dialer.get_path(index).is_some_and(Path::is_up))
-            {
-                "reaches only hubs of an earlier release"
-            } else {
-                "reaches no hub"
-            }
+            if denies_payments[index] { "may not carry payments" } else { "reaches no hub" }
         });
         if problem != self.reporter.report.uplink_problem {
             self.reporter.report.uplink_problem.clone_from(&problem);
@@ -161,9 +149,4 @@ pub(super) fn describe_uplinks(
         let lowest_class = find_lowest_class(readings[index].used_bytes, get_budget_bytes(uplink));
         Some(Uplink { kind: uplink.kind, metered: uplink.metered, lowest_class })
     })
-}
-
-/// Through a hub of an earlier release, connectors would go on sending on a removed uplink.
-fn reports_removed_uplinks(link: &HubLink) -> bool {
-    link.answer.as_ref().is_some_and(|answer| answer.accepts_events)
 }

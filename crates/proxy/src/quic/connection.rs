@@ -11,13 +11,12 @@ use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use nestgate_wire::{PublicKey, Timestamp};
-use quinn_proto::crypto::rustls::HandshakeData;
 use quinn_proto::{Connection, DatagramEvent, Dir, Endpoint, Event, StreamId, VarInt};
 
 pub(crate) use self::config::{ConnectionKind, MAX_QUIC_PACKET};
 use self::config::{MAX_ACK_DELAY, make_client_config, make_endpoint_config, make_server_config};
 use crate::quic::direct::DirectKeys;
-use crate::quic::tls::{Credentials, parse_alpn_version};
+use crate::quic::tls::Credentials;
 
 /// quinn-proto needs a remote address. This one (RFC 5737) never reaches a socket.
 const PEER_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 1), 1));
@@ -27,8 +26,7 @@ pub(crate) const LONG_HEADER_BIT: u8 = 0x80;
 /// a two-byte packet number, the frame's type and length, and the tag.
 pub(crate) const DATAGRAM_OVERHEAD: usize = 3 + 3 + 16;
 
-/// The first protocol version with direct packets, and the label of their keys (RFC 5705).
-const DIRECT_VERSION: u8 = 3;
+/// The label of the direct packets' keys (RFC 5705).
 const DIRECT_KEY_LABEL: &[u8] = b"EXPORTER-nestgate direct packets";
 
 /// What is needed to create a connection.
@@ -119,11 +117,9 @@ impl QuicConnection {
         self.connection.stats().frame_rx.handshake_done > 0
     }
 
-    /// Returns `None` during the handshake, and if the peer's version has no direct packets.
+    /// Returns `None` during the handshake.
     pub(crate) fn export_direct_keys(&self) -> Option<DirectKeys> {
         let session = self.connection.crypto_session();
-        let protocol = session.handshake_data()?.downcast::<HandshakeData>().ok()?.protocol?;
-        parse_alpn_version(&protocol).filter(|&version| version >= DIRECT_VERSION)?;
         let mut keys = DirectKeys::default();
         session.export_keying_material(keys.as_flattened_mut(), DIRECT_KEY_LABEL, &[]).ok()?;
         if self.connection.side().is_server() {

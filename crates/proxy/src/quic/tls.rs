@@ -87,11 +87,6 @@ fn list_alpn_protocols() -> Vec<Vec<u8>> {
     (min..=max).rev().map(|version| format!("{ALPN_PREFIX}{version}").into_bytes()).collect()
 }
 
-/// The protocol version that an ALPN protocol names.
-pub(super) fn parse_alpn_version(protocol: &[u8]) -> Option<u8> {
-    str::from_utf8(protocol).ok()?.strip_prefix(ALPN_PREFIX)?.parse().ok()
-}
-
 fn encode_public_key(key: &PublicKey) -> SubjectPublicKeyInfoDer<'static> {
     public_key_to_spki(&alg_id::ED25519, key.signing)
 }

@@ -31,7 +31,7 @@ pub(crate) struct UnconfirmedPackets {
     classes: [ClassPackets; 4],
     /// The identification and the start of the latest first fragments. An error must quote that.
     first_fragments: VecDeque<(u32, Vec<u8>)>,
-    /// Whether the peer's latest report has said that it sends no receipts.
+    /// Always false. Release 0.2.1 requires this field in the handover state.
     is_disabled: bool,
 }
 
@@ -57,7 +57,7 @@ impl UnconfirmedPackets {
         rtt: Duration,
         packet: &[u8],
     ) -> u32 {
-        if self.is_disabled || self.classes[class as usize].packets.len() >= MAX_UNCONFIRMED_COUNT {
+        if self.classes[class as usize].packets.len() >= MAX_UNCONFIRMED_COUNT {
             return 0;
         }
         let Some(quote) = self.build_quote(packet) else { return 0 };
@@ -67,12 +67,8 @@ impl UnconfirmedPackets {
         (class as u32 + 1) << COUNTER_BITS | counter
     }
 
-    /// Takes the receipts of a report. `None` says that the peer's release sends none.
+    /// Takes the receipts of a report.
     pub(crate) fn handle_receipts(&mut self, receipts: Option<&[DatagramReceipt]>) {
-        self.is_disabled = receipts.is_none();
-        if self.is_disabled {
-            self.classes.iter_mut().for_each(|class| class.packets.clear());
-        }
         for receipt in receipts.into_iter().flatten() {
             // A range can continue from the last counter value of one class into the next class.
             for (index, class) in (1..).zip(&mut self.classes) {
@@ -86,10 +82,6 @@ impl UnconfirmedPackets {
                 }
             }
         }
-    }
-
-    pub(crate) fn is_disabled(&self) -> bool {
-        self.is_disabled
     }
 
     pub(crate) fn poll_timeout(&self) -> Timestamp {
@@ -232,14 +224,5 @@ mod tests {
         record_packet(&mut sent, &build_packet(PROTOCOL_UDP, 100, 2));
         confirm_range(&mut sent, number, 1);
         assert_eq!(list_lost_labels(&mut sent), [1]);
-    }
-
-    #[test]
-    fn peer_without_receipts_causes_no_losses() {
-        let mut sent = UnconfirmedPackets::default();
-        record_packet(&mut sent, &build_packet(PROTOCOL_UDP, 0, 1));
-        sent.handle_receipts(None);
-        assert_eq!(record_packet(&mut sent, &build_packet(PROTOCOL_UDP, 0, 2)), 0);
-        assert_eq!(list_lost_labels(&mut sent), []);
     }
 }

@@ -42,9 +42,7 @@ impl Session {
     pub fn send_datagram_error(&mut self, packet: &[u8]) -> bool {
         let is_accepted = self.peer.error_credit > 0
             && packet.len() <= MAX_ERROR_LENGTH
-            && self.flows.control.send.get_unsent_length() < MAX_ERROR_BACKLOG
-            // A peer that sends no receipts skips the message.
-            && !self.unconfirmed_routed.is_disabled();
+            && self.flows.control.send.get_unsent_length() < MAX_ERROR_BACKLOG;
         if is_accepted {
             self.peer.error_credit -= 1;
             self.flows.send_control(ControlMessage::DatagramError(packet.to_vec()));

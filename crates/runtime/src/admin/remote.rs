@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::io;
-use std::io::ErrorKind::{ConnectionReset, InvalidData, UnexpectedEof};
+use std::io::ErrorKind::{InvalidData, UnexpectedEof};
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::path::Path;
@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use nestgate_control::status_tls::{SERVER_NAME, StatusCertificate, is_clear_text_permitted};
+use nestgate_control::status_tls::{SERVER_NAME, StatusCertificate};
 use nestgate_node::{DiagnosticMessage, Hub};
 use nestgate_policy::is_local_ip;
 use nestgate_wire::GatewayId;
@@ -85,34 +85,23 @@ fn send_request<T: DeserializeOwned>(
 ) -> anyhow::Result<T> {
     let (host, path) = target.split_at(target.find('/').unwrap_or(target.len()));
     let address = select_address(host)?;
-    let run_request = |certificate: Option<StatusCertificate>| {
-        let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
-        // The handshakes of TCP and TLS take one round trip each.
-        let config = config.timeout_connect(Some(2 * REQUEST_TIMEOUT));
-        let config =
-            config.timeout_recv_response(Some(RESPONSE_TIMEOUT)).timeout_global(Some(TIMEOUT));
-        let (scheme, config) = match certificate {
-            Some(certificate) => ("https", config.tls_config(certificate.into_client_config())),
-            None => ("http", config),
-        };
-        let resolver = FixedResolver(address);
-        let agent = ureq::Agent::with_parts(config.build(), DefaultConnector::new(), resolver);
-        // A gateway of an earlier release does not expect a question mark after `/status`.
-        let separator = if parameters.is_empty() { "" } else { "?" };
-        let mut url = format!("{scheme}://{SERVER_NAME}{path}{separator}");
-        url += &form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
-        let mut request = ureq::http::Request::builder().method(method.clone()).uri(url);
-        if let Some(token) = token {
-            request = request.header("Authorization", format!("Bearer {token}"));
-        }
-        anyhow::Ok((scheme, agent.run(request.body("")?)))
+    let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
+    // The handshakes of TCP and TLS take one round trip each.
+    let config = config.timeout_connect(Some(2 * REQUEST_TIMEOUT));
+    let config = config.timeout_recv_response(Some(RESPONSE_TIMEOUT)).timeout_global(Some(TIMEOUT));
+    let (scheme, config) = match StatusCertificate::from_token(token)? {
+        Some(certificate) => ("https", config.tls_config(certificate.into_client_config())),
+        None => ("http", config),
     };
-    let (scheme, result) = match run_request(StatusCertificate::from_token(token)?)? {
-        (_, Err(error)) if token.is_some_and(is_clear_text_permitted) && lacks_tls(&error) => {
-            run_request(None)?
-        }
-        attempt => attempt,
-    };
+    let agent =
+        ureq::Agent::with_parts(config.build(), DefaultConnector::new(), FixedResolver(address));
+    let query = form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish();
+    let url = format!("{scheme}://{SERVER_NAME}{path}?{query}");
+    let mut request = ureq::http::Request::builder().method(method).uri(url);
+    if let Some(token) = token {
+        request = request.header("Authorization", format!("Bearer {token}"));
+    }
+    let result = agent.run(request.body("")?);
     let mut response = result.map_err(|error| match error {
         ureq::Error::StatusCode(401) => {
             anyhow!("401 Unauthorized; pass its token with --token-file")
@@ -130,15 +119,6 @@ fn send_request<T: DeserializeOwned>(
     })?;
     let bytes = response.body_mut().with_config().limit(MAX_RESPONSE_LENGTH).read_to_vec()?;
     Ok(serde_json::from_slice(&bytes)?)
-}
-
-/// Whether the server has answered a handshake as a gateway of an earlier release does.
-fn lacks_tls(error: &ureq::Error) -> bool {
-    let ureq::Error::Io(error) = error else { return false };
-    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-        Some(cause) => matches!(cause, rustls::Error::InvalidMessage(_)),
-        None => matches!(error.kind(), UnexpectedEof | ConnectionReset),
-    }
 }
 
 /// Resolves [`SERVER_NAME`] to the address of one gateway.

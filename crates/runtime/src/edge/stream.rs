@@ -426,10 +426,8 @@ impl Streams {
             while offsets.pop_front_if(|offset| *offset < stream.written).is_some() {}
             offsets.front().copied()
         });
-        let confirmation_limit = stream
-            .transit
-            .as_ref()
-            .map_or(u64::MAX, |it| it.get_confirmation_limit(&self.transits));
+        let confirmation_limit =
+            stream.transit.as_ref().map_or(u64::MAX, |it| it.get_confirmation_limit());
         stream.is_queued = stream.transfer(
             edge,
             now,
@@ -439,7 +437,7 @@ impl Streams {
             moderator,
         );
         if let Some(transit) = &mut stream.transit {
-            transit.exchange_aborts(edge, now, flow, &self.transits);
+            transit.exchange_aborts(edge, now, flow);
         }
         if let Some(transit) = &mut stream.transit
             && !transit.send_query(now, stream.written, &mut self.transits)

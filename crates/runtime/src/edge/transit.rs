@@ -28,9 +28,7 @@ impl EdgeSockets {
 
     pub(super) fn maintain_transits(&mut self, edge: &mut impl Edge) {
         let Some(connector) = downcast_connector(edge) else { return };
-        let streams = &mut self.tcp.streams;
-        streams.transits.silent_connectors = connector.list_members_without_transit_messages();
-        streams.reset_orphaned_transits(|id| connector.has_member_exited(id));
+        self.tcp.streams.reset_orphaned_transits(|id| connector.has_member_exited(id));
     }
 
     fn deliver_transit_message(

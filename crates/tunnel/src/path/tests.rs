@@ -1,17 +1,12 @@
 use super::*;
 use crate::address::PathTransport;
-use crate::cipher::PacketKey;
-use crate::handshake::PARAMETERS;
 
 #[test]
 fn outages_are_left_out_of_the_loss() {
     const FIRST_TCP_SEQUENCE: u64 = 1100;
-    let [send, receive] = [(); 2].map(|()| PacketKey::new(&[0; 32], false));
-    let keys =
-        SessionKeys { local: PARAMETERS, remote: PARAMETERS, send, receive, marks_priority: true };
     let address = PathAddress::for_udp(0, "192.0.2.1:1".parse().unwrap());
     let mut now = Timestamp::ZERO;
-    let mut path = Path::new(now, 0, TunnelKind::Uplinks, address, &keys);
+    let mut path = Path::new(now, 0, TunnelKind::Uplinks, address);
     for (description, silence_ms, sequence, expected_lost_count) in [
         ("packets before the path works", 0, 10, 0),
         ("a lost keepalive", 2000, 12, 1),

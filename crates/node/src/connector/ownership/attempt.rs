@@ -5,7 +5,6 @@ use std::time::Duration;
 use nestgate_wire::{DropCause, GatewayId, Timestamp};
 
 use super::Ownership;
-use super::lookups::Answer;
 use crate::PacketHeaders;
 use crate::claim::{Claim, FlowPresence, LookupKey, LookupKind, Question, Respondent};
 
@@ -57,13 +56,6 @@ impl Ownership {
     ) {
         let Ok(lookup) = self.lookups.open_lookup(now, attempt.key) else { return };
         lookup.answers.retain(|answer| answer.connector != sender);
-        if self.pool.find_member(sender, attempt.shop).is_some_and(|it| it.source_ports.is_none()) {
-            lookup.answers.push(Answer {
-                connector: sender,
-                claim: Claim::default(),
-                queried_at: now,
-            });
-        }
     }
 
     /// The reachable connector that has answered that it owns the flow.
@@ -117,7 +109,7 @@ impl Ownership {
                 return Some(respondent);
             }
             let (member, rtt) = (self.pool.find_member(id, shop), self.pool.get_rtt(id, shop));
-            let source_ports = member.and_then(|member| member.source_ports);
+            let source_ports = member.map(|member| member.source_ports);
             let can_have_flow = match source_ports {
                 Some((first, last)) if key.kind == LookupKind::SourcePort => {
                     (first..=last).contains(&key.tuple.destination.port())
@@ -128,14 +120,12 @@ impl Ownership {
             let answer = lookup.and_then(|lookup| lookup.find_answer(id)).filter(|answer| {
                 now - answer.queried_at < ANSWER_LIFETIME || answer.claim.is_conclusive(key.kind)
             });
-            let is_mute = rtt.is_some() && source_ports.is_none();
             respondent.is_reachable = rtt.is_some();
             respondent.is_awaited = rtt.is_some() || !self.pool.has_failed(now, id, shop);
             respondent.is_overdue = now - started_at > rtt.unwrap_or_default() + ANSWER_MARGIN;
-            let claim = answer.map(|it| it.claim).or(is_mute.then_some(Claim::UNKNOWN));
             respondent.claim =
-                claim.map(|it| Claim { can_open: it.can_open && !is_from_host, ..it });
-            respondent.is_fresh = is_mute || answer.is_some_and(|it| it.queried_at >= started_at);
+                answer.map(|it| Claim { can_open: it.claim.can_open && !is_from_host, ..it.claim });
+            respondent.is_fresh = answer.is_some_and(|it| it.queried_at >= started_at);
             can_have_flow.then_some(respondent)
         };
         candidates.iter().copied().chain(others).filter_map(build_respondent).collect()

@@ -95,7 +95,6 @@ fn reset_needs_a_fresh_denial_from_every_candidate() {
     assert_eq!(decide(|it| it.is_fresh = false, true), Verdict::Wait);
     assert_eq!(decide(fail, true), Verdict::Wait);
     assert_eq!(decide(|it| (it.is_candidate, it.claim) = (false, None), true), Verdict::Wait);
-    assert_eq!(decide(|it| it.claim = Some(Claim::UNKNOWN), true), Verdict::Remote(IDS[0]));
 }
 
 #[test]

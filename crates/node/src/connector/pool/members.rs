@@ -15,8 +15,8 @@ const FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(in crate::connector) struct Member {
     worker_count: u16,
     heard_at: Timestamp,
-    /// The lowest and the highest source port of its connections. `None` if it answers no lookups.
-    pub(in crate::connector) source_ports: Option<(u16, u16)>,
+    /// The lowest and the highest source port of its connections.
+    pub(in crate::connector) source_ports: (u16, u16),
 }
 
 #[derive(Default)]
@@ -41,7 +41,7 @@ impl Members {
         now: Timestamp,
         connector: GatewayId,
         (worker_index, worker_count): (u16, u16),
-        source_ports: Option<(u16, u16)>,
+        source_ports: (u16, u16),
     ) {
         let workers = self.workers.entry(connector).or_default();
         workers.retain(|_, member| member.worker_count == worker_count);
@@ -84,10 +84,6 @@ impl Members {
     pub(super) fn find_member(&self, connector: GatewayId, shop: GatewayId) -> Option<&Member> {
         let workers = self.workers.get(&connector)?;
         workers.get(&select_worker(shop, workers.values().next()?.worker_count))
-    }
-
-    pub(super) fn find_worker(&self, connector: GatewayId, worker_index: u16) -> Option<&Member> {
-        self.workers.get(&connector)?.get(&worker_index)
     }
 
     pub(super) fn has_failed(&self, now: Timestamp, connector: GatewayId, shop: GatewayId) -> bool {

@@ -17,8 +17,7 @@ pub(crate) struct FlowTableState {
     next_local_id: u64,
     highest_remote_id: u64,
     flows: Vec<FlowState>,
-    /// Whether a flow without a `window` has the socket buffer of a new stream. Earlier releases give it more.
-    #[serde(default)]
+    /// Always true. Without it, release 0.2.1 gives each flow that has no `window` a large socket buffer.
     has_small_sockets: bool,
 }
 
@@ -72,8 +71,6 @@ impl FlowTable {
         self.next_local_id = state.next_local_id;
         self.highest_remote_id = state.highest_remote_id;
         self.advanced_at = now;
-        let initial_window =
-            if state.has_small_sockets { Window::default() } else { Window::with_burst_buffer() };
         for state in state.flows {
             let mut flow = Flow::new(now);
             flow.opening = state.opening;
@@ -86,7 +83,7 @@ impl FlowTable {
             flow.is_aborted = state.is_aborted;
             flow.peer_abort = state.peer_abort;
             flow.stream = state.stream.into();
-            flow.window = state.window.unwrap_or_else(|| initial_window.clone());
+            flow.window = state.window.unwrap_or_default();
             flow.datagrams.next_sequence = state.next_datagram_sequence;
             self.buffered_bytes += flow.stream.send.get_length() + flow.stream.get_held_length();
             if flow.stream.delivered != flow.stream.announced {

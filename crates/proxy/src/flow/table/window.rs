@@ -52,7 +52,7 @@ pub(super) struct Window {
     pub(super) limit: usize,
     /// Whether the next byte waits until the peer knows that it is urgent.
     is_held: bool,
-    /// The marks that the peer has not confirmed. Earlier releases have at most one, and no count.
+    /// The marks that the peer has not confirmed.
     pending_mark_count: u8,
     /// A decaying sum of the delivered bytes, as of `delivered_at`.
     recent_bytes: f32,
@@ -88,6 +88,7 @@ impl Default for Window {
 }
 
 impl Window {
+    #[cfg(test)]
     pub(super) fn with_burst_buffer() -> Self {
         Self { socket_buffer_size: BURST_SOCKET_BUFFER, ..Self::default() }
     }

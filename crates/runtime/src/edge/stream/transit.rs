@@ -23,8 +23,6 @@ use crate::socket::to_ip_address;
 const MESSAGE_TAG: u8 = 0;
 /// A query is repeated after an eighth of the time without progress, within this range.
 const QUERY_INTERVALS: [Duration; 2] = [Duration::from_millis(4), Duration::from_secs(1)];
-/// After this long without an answer, the other socket may be on a connector that gives none.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A stream is reset after this long without an answer, and a closed one answers for as long.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// The most closed connections that still answer. Further ones replace the oldest.
@@ -97,8 +95,6 @@ enum Location {
 pub(in crate::edge) struct TransitTable {
     /// `None` at a shop.
     pub(in crate::edge) roster: Option<Arc<Roster>>,
-    /// The reachable connectors that answer no queries.
-    pub(in crate::edge) silent_connectors: Vec<GatewayId>,
     /// The owner empties it after each call that serves streams.
     pub(in crate::edge) outgoing: Vec<TransitMessage>,
     /// A tuple has several while a stream outlasts its TCP connection.
@@ -164,9 +160,8 @@ impl Transit {
     }
 
     /// The most bytes that the stream may confirm.
-    pub(super) fn get_confirmation_limit(&self, table: &TransitTable) -> u64 {
-        let is_unanswered = self.silence >= Some(ANSWER_TIMEOUT);
-        if is_unanswered && self.can_be_silent(table) { u64::MAX } else { self.acknowledged_length }
+    pub(super) fn get_confirmation_limit(&self) -> u64 {
+        self.acknowledged_length
     }
 
     /// Passes an application's reset between `flow` and the queries, ahead of its remaining bytes.
@@ -175,9 +170,8 @@ impl Transit {
         edge: &mut impl Edge,
         now: Timestamp,
         flow: FlowHandle,
-        table: &TransitTable,
     ) {
-        self.is_aborted = !self.can_be_silent(table) && edge.forward_abort(flow);
+        self.is_aborted = edge.forward_abort(flow);
         if std::mem::take(&mut self.has_pending_abort) {
             edge.abort_stream(now, flow, false);
         }
@@ -199,9 +193,7 @@ impl Transit {
         {
             let interval =
                 (now - std::mem::replace(&mut self.queried_at, now)).min(QUERY_INTERVALS[1]);
-            let limit = if self.can_be_silent(table) { ANSWER_TIMEOUT } else { CONTACT_TIMEOUT };
-            self.silence =
-                Some(self.silence.map_or(Duration::ZERO, |it| (it + interval).min(limit)));
+            self.silence = Some(self.silence.map_or(Duration::ZERO, |it| it + interval));
             table.outgoing.push(TransitMessage {
                 is_reset: self.is_aborted,
                 expected_connector: self.get_other_connector(),
@@ -213,15 +205,6 @@ impl Transit {
 
     fn get_other_connector(&self) -> Option<GatewayId> {
         if let Location::Connector(id) = self.other_end { Some(id) } else { None }
-    }
-
-    /// Whether the other end can be on a connector that answers no queries.
-    fn can_be_silent(&self, table: &TransitTable) -> bool {
-        match self.other_end {
-            Location::Unknown => !table.silent_connectors.is_empty(),
-            Location::ThisWorker => false,
-            Location::Connector(id) => table.silent_connectors.contains(&id),
-        }
     }
 
     fn handle_answer(&mut self, acknowledged_length: u64) {
