@@ -38,6 +38,9 @@ const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 const FLUSH_LAG: Duration = Duration::from_millis(200);
 /// The most packets that are sent before the sockets are read again.
 const MAX_DELIVERY_COUNT: usize = 256;
+/// How long a packet waits for room in its interface's receive ring: 4,096 entries at 800,000
+/// packets per second.
+const MAX_RING_WAIT: Duration = Duration::from_millis(5);
 /// The most packets in flight in one shard, about 3 GB. Further ones count as the emulator's drops.
 const MAX_PACKET_COUNT: usize = 2_000_000;
 
@@ -53,6 +56,7 @@ pub(super) struct Shard {
     next_links: Option<Box<Links>>,
     next_flush: Timestamp,
     pipeline: Pipeline,
+    /// Between two passes, the packets that wait for room in a receive ring.
     deliveries: Vec<Delivery>,
 }
 
@@ -165,14 +169,15 @@ impl Shard {
         true
     }
 
-    /// Returns the number of packets.
+    /// Returns the number of packets that became due.
     fn deliver_due_packets(&mut self) -> usize {
         let pipeline = &mut self.pipeline;
         let clock = pipeline.links.clock;
         // A short stage, such as a hub's rate cap, can end before the next wake-up would.
         let mut now = clock.get_time();
         let mut probes = Vec::new();
-        while self.deliveries.len() < MAX_DELIVERY_COUNT {
+        let waiting_count = self.deliveries.len();
+        while self.deliveries.len() < waiting_count + MAX_DELIVERY_COUNT {
             let due = pipeline.pop_due(now).or_else(|| {
                 now = clock.get_time();
                 pipeline.pop_due(now)
@@ -205,7 +210,9 @@ impl Shard {
             }
         }
         let accuracy = &mut pipeline.accuracy;
-        let refused_count = self.socket.send_packets(&mut self.deliveries, |batch| {
+        let due_count = self.deliveries.len() - waiting_count;
+        let drop_before = now - MAX_RING_WAIT;
+        let dropped_count = self.socket.send_packets(&mut self.deliveries, drop_before, |batch| {
             let now = clock.get_time();
             if let Some(owner) = find_interface_owner(batch[0].interface_index) {
                 let counts = batch.iter().map(|delivery| delivery.packet.count_segments() as u64);
@@ -217,25 +224,23 @@ impl Shard {
                 accuracy.lateness.record_many(now - *due_time, packet.count_segments() as u64);
             }
         });
-        accuracy.dropped_packet_count += refused_count as u64;
+        accuracy.dropped_packet_count += dropped_count as u64;
         for (due_time, mut probe) in probes {
             let now = clock.get_time();
             probe.added_delay += now - due_time;
             pipeline.forward_probe(now, probe);
         }
-        self.deliveries.drain(..).count()
+        due_count
     }
 
     /// Only a run on one machine has no ticks, so there is no transport to watch.
     fn wait_for_work(&self) {
         let Pipeline { links, schedule, mailboxes, .. } = &self.pipeline;
         let next_time = schedule.peek().map_or(Timestamp::MAX, |Reverse((time, ..))| *time);
-        let delay = links.clock.get_delay(next_time);
+        let max_delay = if self.deliveries.is_empty() { MAX_WAIT } else { MIN_SLEEP };
+        let delay = links.clock.get_delay(next_time).min(max_delay);
         if delay > POLLING_THRESHOLD {
-            system::wait_for_input(
-                [self.socket.as_fd()],
-                delay.min(MAX_WAIT).min(mailboxes.poll_interval),
-            );
+            system::wait_for_input([self.socket.as_fd()], delay.min(mailboxes.poll_interval));
         } else if !delay.is_zero() {
             thread::sleep(delay.max(MIN_SLEEP));
         }

@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use anyhow::Context;
 use nestgate_wire::Timestamp;
+use nix::errno::Errno;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::packet::Packet;
@@ -136,36 +137,51 @@ impl PacketSocket {
     }
 
     /// Sends the packets in order, with consecutive UDP packets of one flow as a GSO batch, and
-    /// passes each batch to `handle_sent`. Returns the number of refused packets.
+    /// passes each batch that has left `deliveries` to `handle_sent`. Returns the number of dropped
+    /// packets.
+    ///
+    /// A veth device with GRO has a receive ring of 256 frames, where a network card has thousands.
+    /// So the packets for a full interface stay in `deliveries`, unless they were due before
+    /// `drop_before`.
     pub(super) fn send_packets(
         &mut self,
-        mut deliveries: &mut [Delivery],
+        deliveries: &mut Vec<Delivery>,
+        drop_before: Timestamp,
         mut handle_sent: impl FnMut(&[Delivery]),
     ) -> usize {
-        let mut refused_count = 0;
-        while !deliveries.is_empty() {
-            let count = self.count_batch(deliveries);
-            let batch = &mut deliveries[..count];
-            match self.send_batch(batch) {
+        let mut full_interfaces = Vec::new();
+        let (mut index, mut kept_count, mut dropped_count) = (0, 0, 0);
+        while index < deliveries.len() {
+            let count = self.count_batch(&deliveries[index..]);
+            let batch = &mut deliveries[index..index + count];
+            let interface_index = batch[0].interface_index;
+            let is_blocked = full_interfaces.contains(&interface_index);
+            let result = if is_blocked { Err(Errno::ENOBUFS) } else { self.send_batch(batch) };
+            match result {
                 Ok(()) if count > 1 => self.supports_udp_gso = Some(true),
                 Ok(()) => {}
-                Err(error)
-                    if error.kind() == io::ErrorKind::InvalidInput
-                        && count > 1
-                        && self.supports_udp_gso.is_none() =>
-                {
+                Err(Errno::EINVAL) if count > 1 && self.supports_udp_gso.is_none() => {
                     self.supports_udp_gso = Some(false);
                     continue;
                 }
+                Err(Errno::ENOBUFS) if batch[0].due_time >= drop_before => {
+                    full_interfaces.extend((!is_blocked).then_some(interface_index));
+                    (0..count)
+                        .for_each(|offset| deliveries.swap(kept_count + offset, index + offset));
+                    kept_count += count;
+                    index += count;
+                    continue;
+                }
                 Err(_) => {
-                    refused_count +=
+                    dropped_count +=
                         batch.iter().map(|next| next.packet.count_segments()).sum::<usize>();
                 }
             }
             handle_sent(batch);
-            deliveries = &mut deliveries[count..];
+            index += count;
         }
-        refused_count
+        deliveries.truncate(kept_count);
+        dropped_count
     }
 
     /// Returns the number of frames that overflowed the receive buffer since the last call.
@@ -213,7 +229,7 @@ impl PacketSocket {
     }
 
     #[expect(unsafe_code)]
-    fn send_batch(&self, batch: &mut [Delivery]) -> io::Result<()> {
+    fn send_batch(&self, batch: &mut [Delivery]) -> nix::Result<()> {
         let [first, others @ ..] = batch else { return Ok(()) };
         let appended_length: usize =
             others.iter().map(|next| next.packet.get_payload().len()).sum();
@@ -233,10 +249,8 @@ impl PacketSocket {
         header.msg_iov = vectors.as_mut_ptr().cast();
         header.msg_iovlen = (2 + others.len()) as _;
         // SAFETY: `IoSlice` has the layout of `iovec`, and the kernel only reads the live buffers.
-        match unsafe { libc::sendmsg(self.socket.as_raw_fd(), &raw const header, 0) } {
-            -1 => Err(io::Error::last_os_error()),
-            _ => Ok(()),
-        }
+        Errno::result(unsafe { libc::sendmsg(self.socket.as_raw_fd(), &raw const header, 0) })
+            .map(drop)
     }
 }
 
