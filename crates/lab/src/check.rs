@@ -3,6 +3,7 @@
 //! Records arrive as a stream. Those of one shop are kept in their compact encoding until the run
 //! ends; then each shop is decoded and evaluated by itself, in parallel.
 
+mod breakdown;
 mod evaluate;
 mod invariant;
 mod load;
@@ -34,7 +35,7 @@ pub struct CheckOptions {
     pub stack: String,
     /// If set, only checks with this `basis` are evaluated.
     pub basis: Option<String>,
-    /// If set, the history, `report.json` and `report.html` are written there.
+    /// If set, the history, `report.json`, `report.html` and `breakdown.md` are written there.
     pub report_directory: Option<PathBuf>,
 }
 

@@ -6,6 +6,7 @@
 
 mod file;
 mod recorder;
+mod usage;
 
 use nestgate_node::FlowRecord;
 pub use nestgate_wire::Histogram;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::file::{HistoryReader, HistoryWriter};
 pub use self::recorder::{HubRecorder, LinkRecorder, list_session_records};
+pub use self::usage::{MachineUsage, ProcessTimes, Program};
 pub use crate::gateway_index::GatewayIndex;
 use crate::noise::NoiseRecord;
 use crate::scenario::Direction;
@@ -94,6 +96,17 @@ pub enum Record {
     },
     /// A thread of a gateway or of the lab waited for a core at this time of the drain.
     CpuShortage(Timestamp),
+    /// The use of a machine's cores. Sample about once per second.
+    MachineUsage(Box<MachineUsage>),
+    /// Every shop of a machine has a policy.
+    ShopsStarted {
+        /// The machine's index.
+        machine: usize,
+        /// The time since the start of the first.
+        duration: std::time::Duration,
+    },
+    /// The number of packets that an emulator thread has sent to other machines.
+    TransitPackets(u64),
 }
 
 /// Where an application runs.
@@ -367,6 +380,11 @@ pub enum GatewayEvent {
     ModelledUsage {
         /// In microseconds of one core.
         cpu_micros: u64,
+    },
+    /// A shop has changed its active hub.
+    HubChanged {
+        /// As in its log.
+        cause: String,
     },
 }
 

@@ -1,5 +1,6 @@
 //! The result of a run, and its files.
 
+mod breakdown;
 mod flow_timeline;
 mod html;
 mod table;
@@ -13,9 +14,10 @@ use std::path::Path;
 use nestgate_wire::Role;
 use serde::Serialize;
 
+pub use self::breakdown::{Breakdown, Cores, HubChanges, MachineSummary, ProgramCores, Tail};
 pub use self::flow_timeline::FlowTimeline;
 pub(crate) use self::timeline::Timeline;
-use crate::history::{HarnessRecord, InterfaceFrames};
+use crate::history::InterfaceFrames;
 use crate::run_history::RunHistory;
 use crate::scenario::{Check, FaultKind, Scenario};
 
@@ -40,6 +42,10 @@ pub struct Report {
     pub runner: Runner,
     /// The stack under test.
     pub stack: String,
+    /// The number of gateways of each role.
+    pub gateway_counts: BTreeMap<Role, usize>,
+    /// The number of machines.
+    pub machine_count: usize,
     /// 0 if everything holds, 1 if something fails, 2 if the run is void or a field was not run.
     pub exit_status: u8,
     /// One line that names the first failure.
@@ -48,6 +54,11 @@ pub struct Report {
     pub invariants: Vec<InvariantResult>,
     /// The scenario's checks, in order.
     pub checks: Vec<CheckResult>,
+    /// The checks of delay again, for the shops whose machines were on time. They do not affect the
+    /// verdict. `None` for a simulation without noise.
+    pub on_time: Option<OnTimeResult>,
+    /// Where the time went; `None` without a report directory.
+    pub breakdown: Option<Breakdown>,
     /// What the runner could not honour.
     pub not_run: Vec<String>,
     /// What does not apply to the runner.
@@ -118,6 +129,15 @@ pub struct CheckResult {
     pub worst_flow: Option<FlowTimeline>,
 }
 
+/// The shops to whose round trips the machines added at most 8 ms at p99.
+#[derive(Debug, Serialize)]
+pub struct OnTimeResult {
+    /// Their number.
+    pub shop_count: usize,
+    /// The scenario's checks of voice and payment delay, over those shops alone.
+    pub checks: Vec<CheckResult>,
+}
+
 /// The effect of a check on the verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -142,6 +162,8 @@ pub struct HarnessSummary {
     pub packet_count: u64,
     /// The packets that they dropped although the scenario did not say so.
     pub dropped_packet_count: u64,
+    /// The packets that were sent between machines.
+    pub transit_packet_count: u64,
     /// The packets that were lost between machines.
     pub transit_lost_packet_count: u64,
     /// The one-way delay between machines; `None` on one machine.
@@ -254,9 +276,10 @@ pub struct FaultMark {
 }
 
 impl Report {
-    /// Writes `report.json` and `report.html`.
+    /// Writes `report.json`, `report.html` and `breakdown.md`.
     pub(crate) fn write_files(&self, directory: &Path) -> io::Result<()> {
         fs::write(directory.join("report.json"), serde_json::to_string_pretty(self)? + "\n")?;
+        fs::write(directory.join("breakdown.md"), self.format_breakdown())?;
         fs::write(directory.join("report.html"), html::render_page(self)?)
     }
 
@@ -295,16 +318,8 @@ impl Report {
                 (invariant.number, invariant.format_count(), invariant.examples.first()?);
             Some(format!("invariant {number} has {count}, limit 0; {first}"))
         });
-        let check =
-            self.checks.iter().find(|check| check.outcome == Outcome::Failed).map(|check| {
-                let (metric, value, limit) =
-                    (check.check.metric, check.format_value(), check.format_limit());
-                let details = [check.format_filters(), check.format_remark()];
-                let details =
-                    Vec::from_iter(details.into_iter().filter(|text| !text.is_empty())).join("; ");
-                let details = if details.is_empty() { details } else { format!(" [{details}]") };
-                format!("{metric} is {value}, limit {limit}{details}")
-            });
+        let check = self.checks.iter().find(|check| check.outcome == Outcome::Failed);
+        let check = check.map(CheckResult::describe_value);
         let overrun = self
             .wall_budget_s
             .filter(|&budget| self.wall_time_s > budget)
@@ -314,11 +329,13 @@ impl Report {
 }
 
 impl HarnessSummary {
-    pub(crate) fn new(record: &HarnessRecord) -> Self {
+    pub(crate) fn new(run: &RunHistory) -> Self {
+        let record = &run.harness;
         Self {
             lateness_p99_ms: record.lateness.get_quantile_ms(0.99),
             packet_count: record.packet_count,
             dropped_packet_count: record.dropped_packet_count,
+            transit_packet_count: run.transit_packet_count,
             transit_lost_packet_count: record.transit_lost_packet_count,
             transit_delay_p99_ms: record.transit_delay.get_quantile_ms(0.99),
             clock_error_ms: record.clock_error_micros as f64 / 1e3,

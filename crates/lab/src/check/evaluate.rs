@@ -7,6 +7,7 @@ use nestgate_wire::{LinkKind, Role};
 use rayon::prelude::*;
 
 use super::CheckOptions;
+use super::breakdown::{BreakdownPlan, ShopBreakdown};
 use super::invariant::{Findings, TITLES};
 use super::load::OfferedLoad;
 use super::voice_delay::VoiceDelayTotals;
@@ -14,10 +15,10 @@ use crate::history::GatewayEvent;
 use crate::metric::{self, Measurement, Value};
 use crate::report::{
     ChangeMark, CheckResult, FaultMark, Figures, FlowTimeline, HarnessSummary, InvariantResult,
-    Outcome, Report, Runner, Timeline, Violation,
+    OnTimeResult, Outcome, Report, Runner, Timeline, Violation,
 };
 use crate::run_history::{RunHistory, ShopHistory, Window};
-use crate::scenario::{Check, Service};
+use crate::scenario::{Check, Metric, Service};
 use crate::workload::DATAGRAM_HEADER_BYTES;
 
 /// Shops are evaluated in groups of this many, which bounds the memory for unmerged results.
@@ -32,13 +33,17 @@ struct Totals {
     findings: Findings,
     /// One per check of the scenario.
     checks: Vec<CheckTotal>,
+    /// The same for the shops whose machines were on time. Only the checks of delay have samples.
+    on_time_checks: Vec<CheckTotal>,
+    on_time_shop_count: usize,
+    breakdowns: Vec<ShopBreakdown>,
     traffic: TrafficTotals,
     /// By group name.
     timelines: BTreeMap<String, Timeline>,
 }
 
 /// The results of one check.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct CheckTotal {
     pooled: Option<Measurement>,
     /// The value that is worst so far, and its shop.
@@ -67,15 +72,19 @@ pub(super) fn evaluate_run(
     let scenario = &run.plan.scenario;
     let has_plots = options.report_directory.is_some();
     let decode = |index: usize| ShopHistory::decode(run, index, &partitions[index]);
+    let breakdown_plan = has_plots.then(|| BreakdownPlan::new(run));
+    let evaluate = |&index: &usize| evaluate_shop(&decode(index), options, breakdown_plan.as_ref());
     let mut totals = Totals {
         findings: Findings::from_run(run),
-        checks: scenario.checks.iter().map(|_| CheckTotal::default()).collect(),
+        checks: vec![CheckTotal::default(); scenario.checks.len()],
+        on_time_checks: vec![CheckTotal::default(); scenario.checks.len()],
+        on_time_shop_count: 0,
+        breakdowns: Vec::new(),
         traffic: TrafficTotals::default(),
         timelines: BTreeMap::new(),
     };
     for batch in Vec::from_iter(0..partitions.len()).chunks(SHOPS_PER_BATCH) {
-        let results: Vec<_> =
-            batch.par_iter().map(|&index| evaluate_shop(&decode(index), options)).collect();
+        let results: Vec<_> = batch.par_iter().map(evaluate).collect();
         results.into_iter().for_each(|result| totals.merge(result, &scenario.checks));
     }
 
@@ -99,19 +108,34 @@ pub(super) fn evaluate_run(
         }
         result
     });
+    let on_time_checks = (scenario.checks.iter().zip(totals.on_time_checks))
+        .filter(|(check, _)| is_delay_check(check))
+        .map(|(check, total)| total.into_result(run, check, options));
+    let has_noise = options.runner != Runner::Simulator || !run.plan.noise.is_empty();
     let mut report = Report {
         scenario: scenario.name.clone(),
         theme: scenario.theme.clone(),
         seed: scenario.seed,
         runner: options.runner,
         stack: options.stack.clone(),
+        gateway_counts: BTreeMap::from([
+            (Role::Shop, run.plan.shops.len()),
+            (Role::Hub, run.plan.hub_count),
+            (Role::Connector, run.plan.connector_count),
+        ]),
+        machine_count: run.count_machines(),
         exit_status: 0,
         verdict: String::new(),
         checks: checks.collect(),
+        on_time: has_noise.then(|| OnTimeResult {
+            shop_count: totals.on_time_shop_count,
+            checks: on_time_checks.collect(),
+        }),
+        breakdown: breakdown_plan.map(|plan| plan.summarize_run(run, &totals.breakdowns)),
         not_run: list_not_run(run, options, &totals.findings),
         not_applied: run.not_applied.iter().cloned().collect(),
         invariants: list_invariants(run, totals.findings),
-        harness: HarnessSummary::new(&run.harness),
+        harness: HarnessSummary::new(run),
         figures: compute_figures(run, &totals.traffic),
         faults: FaultMark::list(run),
         link_changes: ChangeMark::list(scenario),
@@ -123,9 +147,14 @@ pub(super) fn evaluate_run(
     report
 }
 
-fn evaluate_shop(shop: &ShopHistory<'_>, options: &CheckOptions) -> Totals {
+fn evaluate_shop(
+    shop: &ShopHistory<'_>,
+    options: &CheckOptions,
+    breakdown_plan: Option<&BreakdownPlan>,
+) -> Totals {
     let has_plots = options.report_directory.is_some();
-    let checks = shop.run.plan.scenario.checks.iter().map(|check| {
+    let checks = &shop.run.plan.scenario.checks;
+    let totals = checks.iter().map(|check| {
         let measurement = metric::measure_shop(shop, check);
         if metric::is_pooled(check) {
             let shop_count = usize::from(measurement.is_some());
@@ -139,14 +168,26 @@ fn evaluate_shop(shop: &ShopHistory<'_>, options: &CheckOptions) -> Totals {
             worst: value.map(|value| (value, shop.index)),
         }
     });
+    let totals = Vec::from_iter(totals);
+    let is_on_time = shop.has_timely_machines();
+    let on_time_checks = checks.iter().zip(&totals).map(|(check, total)| {
+        if is_on_time && is_delay_check(check) { total.clone() } else { CheckTotal::default() }
+    });
     let timeline =
         has_plots.then(|| (shop.plan.group.clone(), Timeline::from_shop(shop).into_group()));
     Totals {
         findings: Findings::from_shop(shop, options.stack == PRODUCT_STACK),
-        checks: checks.collect(),
+        on_time_checks: on_time_checks.collect(),
+        checks: totals,
+        on_time_shop_count: usize::from(is_on_time),
+        breakdowns: Vec::from_iter(breakdown_plan.map(|plan| plan.measure_shop(shop))),
         traffic: TrafficTotals::new(shop),
         timelines: timeline.into_iter().collect(),
     }
+}
+
+fn is_delay_check(check: &Check) -> bool {
+    matches!(check.metric, Metric::VoiceAddedRttP99Ms | Metric::PaymentAddedP99Ms)
 }
 
 /// How far `value` is outside the limits of `check`; negative if it is inside.
@@ -162,9 +203,15 @@ fn is_passing(check: &Check, value: &Value) -> bool {
 impl Totals {
     fn merge(&mut self, other: Self, checks: &[Check]) {
         self.findings.merge(other.findings);
-        for ((own, other), check) in self.checks.iter_mut().zip(other.checks).zip(checks) {
-            own.merge(other, check);
+        let pairs =
+            [(&mut self.checks, other.checks), (&mut self.on_time_checks, other.on_time_checks)];
+        for (own, other) in pairs {
+            for ((own, other), check) in own.iter_mut().zip(other).zip(checks) {
+                own.merge(other, check);
+            }
         }
+        self.on_time_shop_count += other.on_time_shop_count;
+        self.breakdowns.extend(other.breakdowns);
         self.traffic.payload_bytes += other.traffic.payload_bytes;
         self.traffic.hub_packets += other.traffic.hub_packets;
         self.traffic.load.merge(&other.traffic.load);

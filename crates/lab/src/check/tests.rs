@@ -1,6 +1,7 @@
 //! Histories that are written out in the tests, so that every expected value can be computed by
 //! hand. There is no warm-up, so the times of the file and of the reference clock are equal.
 
+mod breakdown;
 mod invariants;
 mod metrics;
 mod noise;

@@ -34,12 +34,7 @@ impl VoiceDelayTotals {
                 voice.record(convert_millis(added_ms.max(0.0).into()));
             }
         }
-        let measured = &shop.run.control_delays[shop.index];
-        let control = if measured.get_quantile_ms(0.99).is_some() {
-            measured.clone()
-        } else {
-            shop.compute_control_delays()
-        };
+        let control = shop.get_control_delays();
         let quantiles = voice.get_quantile_ms(0.99).zip(control.get_quantile_ms(0.99));
         let [voice, control] = [voice, control].map(|pooled| DelayTotal {
             worst_p99_ms: pooled.get_quantile_ms(0.99).unwrap_or(0.0),

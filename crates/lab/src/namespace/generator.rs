@@ -23,6 +23,7 @@ use super::machines::channel::{read_message, write_message};
 use super::network::Network;
 use super::os::clock::ReferenceClock;
 use super::os::scheduling::{CoreLayout, ThreadPolicy};
+use super::os::system;
 use super::{RecordSender, lock};
 use crate::history::{GatewayIndex, Host, Record};
 use crate::scenario::Plan;
@@ -136,6 +137,10 @@ impl Generators {
         }
         let mut inputs = self.processes.iter_mut().map(|process| &mut process.input);
         inputs.try_for_each(|input| write_message(input, request)).context("a generator exited")
+    }
+
+    pub(super) fn list_host_pids(&self) -> anyhow::Result<Vec<u32>> {
+        self.processes.iter().map(|process| system::get_host_pid(&process.child)).collect()
     }
 
     pub(super) fn get_activity(&self) -> Activity {

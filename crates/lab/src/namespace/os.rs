@@ -2,6 +2,7 @@
 
 pub(super) mod clock;
 pub(super) mod cpu_shortage;
+pub(super) mod cpu_usage;
 pub(super) mod netns;
 pub(super) mod process;
 pub(super) mod sandbox;

@@ -97,12 +97,14 @@ fn run_traffic(
     generators.send_request(&Request::Start(clock))?;
     testbed.emulator.start_run(plan.clone(), clock, records);
     testbed.hosted_shops.start_run(clock, records);
-    let monitor = Monitor::start(testbed, clock, records.clone())?;
+    let monitor = Monitor::start(testbed, generators.list_host_pids()?, clock, records.clone())?;
     let noise_threads = NoiseThreads::start(testbed, clock, records);
+    let (machine, duration) = (testbed.placement.machine, testbed.shop_start_duration);
+    _ = records.send(vec![Record::ShopsStarted { machine, duration }]);
     eprintln!(
         "the gateways are ready after {:.1} s; the shops started in {:.1} s",
         setup_start.elapsed().as_secs_f64(),
-        testbed.shop_start_duration.as_secs_f64()
+        duration.as_secs_f64()
     );
 
     run_schedule(testbed, &mut generators, clock, records)?;

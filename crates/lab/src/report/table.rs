@@ -2,7 +2,12 @@
 
 use std::fmt;
 
-use super::{CheckResult, ControlExcess, InvariantResult, Outcome, Report, Violation, VoiceDelay};
+use nestgate_wire::Role;
+
+use super::{
+    Breakdown, CheckResult, ControlExcess, Figures, InvariantResult, OnTimeResult, Outcome, Report,
+    Violation, VoiceDelay,
+};
 use crate::report::Runner;
 use crate::scenario::{Aggregation, SettleOn, ShopFilter};
 
@@ -52,11 +57,43 @@ impl fmt::Display for Violation {
 impl Report {
     pub(super) fn format_title(&self) -> String {
         let runner = match self.runner {
-            Runner::Simulator => "simulated",
-            Runner::Namespaces => "namespaces on one machine",
-            Runner::Machines => "several machines",
+            Runner::Simulator => "simulated".to_owned(),
+            Runner::Namespaces => "namespaces on one machine".to_owned(),
+            Runner::Machines => format!("{} machines", self.machine_count),
         };
-        format!("{} ({runner}, stack {}, seed {})", self.scenario, self.stack, self.seed)
+        let counts = [Role::Shop, Role::Hub, Role::Connector].map(|role| {
+            let count = self.gateway_counts[&role];
+            format!("{count} {role}{}", if count == 1 { "" } else { "s" })
+        });
+        let Self { scenario, stack, seed, .. } = self;
+        format!("{scenario} ({runner}, stack {stack}, seed {seed}): {}", counts.join(", "))
+    }
+
+    /// The content of `breakdown.md`.
+    pub(super) fn format_breakdown(&self) -> String {
+        let Figures { payload_gbit, offered_load_pct, .. } = self.figures;
+        let load = format!(
+            "payload {} Gbit/s; {offered_load_pct:.1}% of the scheduled load was offered",
+            format_number(payload_gbit)
+        );
+        let lines = [self.verdict.clone(), load].into_iter().chain(self.list_on_time_notes());
+        let items = String::from_iter(lines.map(|line| format!("- {}\n", escape_controls(&line))));
+        let tables = self.breakdown.as_ref().map(Breakdown::format_tables).unwrap_or_default();
+        format!("# {}\n\n{items}{tables}", escape_controls(&self.format_title()))
+    }
+
+    fn list_on_time_notes(&self) -> Vec<String> {
+        let Some(OnTimeResult { shop_count, checks }) = &self.on_time else { return Vec::new() };
+        let total_count = self.gateway_counts[&Role::Shop];
+        let share_pct = 100.0 * *shop_count as f64 / total_count as f64;
+        let share = format!(
+            "the machines of {shop_count} of {total_count} shops ({share_pct:.1}%) were on time"
+        );
+        let results = checks.iter().filter(|result| result.value.is_some()).map(|result| {
+            let outcome = if result.holds { "holds" } else { "fails" };
+            format!("in those shops, this {outcome}: {}", result.describe_value())
+        });
+        [share].into_iter().chain(results).collect()
     }
 
     /// The table of checks, with its header.
@@ -104,6 +141,7 @@ impl Report {
             format_number(figures.satellite_bytes as f64 / 1e6),
         )];
         lines.extend(figures.voice_delay.list_notes());
+        lines.extend(self.list_on_time_notes());
         for (name, gbit, packets) in [
             ("hub", figures.gbit_per_hub_core, figures.packets_per_s_per_hub_core),
             (
@@ -138,8 +176,9 @@ impl Report {
         if self.runner == Runner::Machines {
             let (lost, error_ms) = (harness.transit_lost_packet_count, harness.clock_error_ms);
             let delay_ms = harness.transit_delay_p99_ms.unwrap_or(0.0);
+            let sent = harness.transit_packet_count;
             lines.push(format!(
-                "between machines: {lost} packets lost, {delay_ms:.2} ms one way at p99, \
+                "between machines: {sent} packets, {lost} lost, {delay_ms:.2} ms one way at p99, \
                  clock error {error_ms:.3} ms"
             ));
         }
@@ -191,6 +230,16 @@ impl VoiceDelay {
 }
 
 impl CheckResult {
+    /// The metric, its value and its limit, with the filters and the worst shop.
+    pub(super) fn describe_value(&self) -> String {
+        let details = [self.format_filters(), self.format_remark()];
+        let details =
+            Vec::from_iter(details.into_iter().filter(|text| !text.is_empty())).join("; ");
+        let details = if details.is_empty() { details } else { format!(" [{details}]") };
+        let (value, limit) = (self.format_value(), self.format_limit());
+        format!("{} is {value}, limit {limit}{details}", self.check.metric)
+    }
+
     pub(super) fn format_value(&self) -> String {
         self.value.map_or_else(|| "-".to_owned(), format_number)
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use nestgate_wire::{Role, Timestamp};
 
@@ -14,6 +15,9 @@ use crate::scenario::{FaultAction, NoiseTrace, convert_millis};
 const MAX_EXPORTED_MACHINE_COUNT: usize = 8;
 /// A simulated control stream has this many probes in each bin of hub traffic: about a call's rate.
 const PROBES_PER_BIN: u32 = 12;
+/// What a machine that is on time may add to a round trip at p99: the 2 ms of a valid run, at each
+/// of the four hops.
+const MAX_MACHINE_DELAY: Duration = Duration::from_millis(8);
 
 /// What the machines of a run have measured.
 #[derive(Default)]
@@ -76,6 +80,11 @@ impl MeasuredNoise {
 }
 
 impl RunHistory {
+    /// Returns 1 for a simulation too.
+    pub(crate) fn count_machines(&self) -> usize {
+        self.noise.machines.values().max().map_or(1, |last| last + 1)
+    }
+
     /// Returns the longest pause of `gateway`, or of a thread on its machine, that overlaps
     /// `interval`.
     pub(crate) fn get_longest_pause_ms(&self, gateway: GatewayIndex, interval: &Range<f64>) -> f64 {
@@ -115,21 +124,57 @@ impl RunHistory {
     /// Returns the percentage of the traffic's duration for which `gateway`, or the most paused
     /// thread on its machine, was paused. Faults do not count.
     pub(crate) fn get_paused_pct(&self, gateway: GatewayIndex) -> f64 {
+        self.get_delayed_pct(gateway, Duration::ZERO)
+    }
+
+    /// The same for the time in which a pause had more than `min_delay` left.
+    fn get_delayed_pct(&self, gateway: GatewayIndex, min_delay: Duration) -> f64 {
         let range = self.plan.to_timestamp(0.0)..self.plan.get_stop_time();
         let replayed = self.plan.noise.list_pauses(gateway, &range);
-        let totals = self
-            .noise
-            .list_threads(gateway)
-            .chain([replayed.as_slice()])
-            .map(|holds| sum_held_time(holds, &range).as_secs_f64());
+        let totals = self.noise.list_threads(gateway).chain([replayed.as_slice()]).map(|holds| {
+            let shortened = holds.iter().map(|hold| hold.start..hold.end - min_delay);
+            let holds = Vec::from_iter(shortened.filter(|hold| !hold.is_empty()));
+            sum_held_time(&holds, &range).as_secs_f64()
+        });
         100.0 * totals.fold(0.0, f64::max) / (range.end - range.start).as_secs_f64()
     }
 }
 
 impl ShopHistory<'_> {
+    /// Whether the control stream, and the pauses of each machine that the shop's traffic has used,
+    /// add at most [`MAX_MACHINE_DELAY`] at p99. No gateway's behaviour enters these measurements.
+    pub(crate) fn has_timely_machines(&self) -> bool {
+        let window = Window::new(self.run.get_default_interval());
+        let routes = window.list_bins(1.0).flat_map(|bin| self.list_route(&bin));
+        let control_ms = self.get_control_delays().get_quantile_ms(0.99);
+        control_ms.is_none_or(|ms| convert_millis(ms) <= MAX_MACHINE_DELAY)
+            && (BTreeSet::from_iter(routes).into_iter())
+                .all(|gateway| self.run.get_delayed_pct(gateway, MAX_MACHINE_DELAY) <= 1.0)
+    }
+
+    /// Lists the shop, its busiest hub in `interval`, and its connector at the end of it.
+    pub(crate) fn list_route(
+        &self,
+        interval: &Range<f64>,
+    ) -> impl Iterator<Item = GatewayIndex> + use<> {
+        let indices = [
+            (Role::Shop, Some(self.index)),
+            (Role::Hub, self.find_busiest_hub(interval)),
+            (Role::Connector, self.find_connector(interval.end)),
+        ];
+        indices.into_iter().filter_map(|(role, index)| Some(GatewayIndex { role, index: index? }))
+    }
+
+    /// Returns the control stream's round trips above the base RTT.
+    pub(crate) fn get_control_delays(&self) -> Histogram {
+        let measured = &self.run.control_delays[self.index];
+        let is_measured = measured.get_quantile_ms(0.99).is_some();
+        if is_measured { measured.clone() } else { self.compute_control_delays() }
+    }
+
     /// Returns the control stream of a simulation: what the replayed delays add to a round trip
     /// from the shop's machine to its hub's and its connector's. Empty without noise.
-    pub(crate) fn compute_control_delays(&self) -> Histogram {
+    fn compute_control_delays(&self) -> Histogram {
         let (plan, mut delays) = (&self.run.plan, Histogram::default());
         let bin_s = HubTraffic::BIN_NANOS as f64 / 1e9;
         let window = Window::new(self.run.get_default_interval());

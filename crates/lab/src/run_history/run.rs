@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use nestgate_wire::Role;
 
 use super::Window;
 use super::noise::MeasuredNoise;
 use crate::history::{
-    GatewayEvent, GatewayIndex, HarnessRecord, Histogram, Host, LinkBin, LinkId, LinkSeries, Record,
+    GatewayEvent, GatewayIndex, HarnessRecord, Histogram, Host, LinkBin, LinkId, LinkSeries,
+    MachineUsage, Record,
 };
 use crate::scenario::{FaultAction, Plan};
 
@@ -29,6 +31,12 @@ pub(crate) struct RunHistory {
     pub(crate) control_delays: Vec<Histogram>,
     pub(crate) harness: HarnessRecord,
     pub(crate) noise: MeasuredNoise,
+    /// Each machine's samples, in time order.
+    pub(crate) machine_usage: BTreeMap<usize, Vec<(f64, MachineUsage)>>,
+    /// How long the shops of each machine took to start.
+    pub(crate) shop_start_times: BTreeMap<usize, Duration>,
+    /// The packets that were sent between machines.
+    pub(crate) transit_packet_count: u64,
     /// The time of the last [`Record::CpuShortage`], or 0.
     pub(crate) cpu_shortage_at: f64,
     /// Violations that need no analysis: the invariant's number, the time and a description.
@@ -66,6 +74,9 @@ impl RunHistory {
             control_delays: vec![Histogram::default(); plan.shops.len()],
             harness: HarnessRecord::default(),
             noise: MeasuredNoise::default(),
+            machine_usage: BTreeMap::new(),
+            shop_start_times: BTreeMap::new(),
+            transit_packet_count: 0,
             cpu_shortage_at: 0.0,
             incidents: Vec::new(),
             incomplete_headers: Vec::new(),
@@ -141,6 +152,14 @@ impl RunHistory {
             Record::CpuShortage(time) => {
                 self.cpu_shortage_at = self.cpu_shortage_at.max(time.as_secs_f64())
             }
+            Record::MachineUsage(usage) => {
+                let samples = self.machine_usage.entry(usage.machine).or_default();
+                samples.push((usage.time.as_secs_f64(), (**usage).clone()));
+            }
+            Record::ShopsStarted { machine, duration } => {
+                self.shop_start_times.insert(*machine, *duration);
+            }
+            Record::TransitPackets(count) => self.transit_packet_count += count,
             Record::Noise(noise) => self.noise.add_record(noise),
             Record::Placement { machine, gateways } => {
                 self.noise.machines.extend(gateways.iter().map(|&gateway| (gateway, *machine)))

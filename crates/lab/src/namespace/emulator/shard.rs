@@ -139,6 +139,7 @@ impl Shard {
         accuracy.dropped_packet_count += self.socket.take_drop_count();
         if let Some(transport) = transport {
             accuracy.transit_lost_packet_count = transport.count_lost();
+            links.records.push(Record::TransitPackets(transport.count_sent()));
             let channel = Channel::Packets(transport.get_machine());
             let holds = transit_holds.into_iter();
             links.records.extend(

@@ -190,6 +190,11 @@ impl Transport {
         self.peers.machine
     }
 
+    /// Returns how many packets were sent to other machines.
+    pub(super) fn count_sent(&self) -> u64 {
+        self.packet_counts.values().sum()
+    }
+
     /// Returns how many packets from other machines did not arrive.
     pub(super) fn count_lost(&self) -> u64 {
         self.inputs.values().map(|(highest, received)| highest.saturating_sub(*received)).sum()

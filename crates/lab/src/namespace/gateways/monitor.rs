@@ -17,11 +17,12 @@ use serde_json::json;
 use super::stack::{ADMIN_SOCKET_NAME, FLOW_LOG_NAME};
 use super::testbed::{Gateway, Gateways, Testbed};
 use crate::history::{
-    GatewayEvent, GatewayIndex, HarnessRecord, Histogram, Record, list_session_records,
+    GatewayEvent, GatewayIndex, HarnessRecord, Histogram, Program, Record, list_session_records,
 };
 use crate::namespace::RecordSender;
 use crate::namespace::network::get_gateway_name;
 use crate::namespace::os::clock::ReferenceClock;
+use crate::namespace::os::cpu_usage::UsageSampler;
 use crate::namespace::os::netns::map_in_parallel;
 use crate::namespace::os::system;
 use crate::scenario::Plan;
@@ -30,6 +31,9 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Up to this many shops, `status.jsonl` has every sample. Above it, only those at the end of
 /// warm-up and of traffic, because a snapshot stalls a large hub.
 const MAX_SHOPS_FOR_STATUS_SERIES: usize = 100;
+/// The machine's usage takes a file for each thread, so each sample of it is followed by one second
+/// without for this many gateway processes.
+const PROCESSES_PER_SKIPPED_SAMPLE: usize = 50;
 
 /// A thread that samples the gateways of this machine.
 pub(crate) struct Monitor {
@@ -45,11 +49,16 @@ struct Sampler {
     status_log: Option<BufWriter<File>>,
     /// The residence times in each gateway's previous status.
     residence_totals: BTreeMap<GatewayIndex, Histogram>,
+    machine: usize,
+    /// The lab's own process and its generators.
+    lab_host_pids: Vec<u32>,
+    usage: UsageSampler,
 }
 
 impl Monitor {
     pub(crate) fn start(
         testbed: &Testbed,
+        generator_host_pids: Vec<u32>,
         clock: ReferenceClock,
         records: RecordSender,
     ) -> anyhow::Result<Self> {
@@ -61,22 +70,31 @@ impl Monitor {
             clock,
             records,
             residence_totals: BTreeMap::new(),
+            machine: testbed.placement.machine,
+            lab_host_pids: [generator_host_pids, vec![system::get_own_host_pid()]].concat(),
+            usage: UsageSampler::default(),
             status_log: status_path.map(File::create).transpose()?.map(BufWriter::new),
         };
         let (stop_sender, stop_receiver) = mpsc::channel();
         let thread = thread::spawn(move || {
-            for (time, needs_status) in sampler.list_sample_times() {
+            let usage_step = 1 + sampler.gateways.len() / PROCESSES_PER_SKIPPED_SAMPLE;
+            for (index, (time, needs_status)) in sampler.list_sample_times().into_iter().enumerate()
+            {
                 if stop_receiver.recv_timeout(clock.get_delay(time))
                     != Err(RecvTimeoutError::Timeout)
                 {
                     break;
                 }
                 sampler.sample_processes();
+                if index.is_multiple_of(usage_step) {
+                    sampler.sample_machine();
+                }
                 if needs_status {
                     sampler.sample_status(time)?;
                 }
             }
             sampler.sample_processes();
+            sampler.sample_machine();
             Ok(sampler.status_log.map_or(Ok(()), |mut log| log.flush())?)
         });
         Ok(Self { stop_sender, thread })
@@ -106,7 +124,7 @@ impl Sampler {
             let read_usage = || {
                 let host_pid = process.get_host_pid()?;
                 Some(GatewayEvent::Usage {
-                    cpu_micros: system::read_cpu_micros(host_pid)?,
+                    cpu_micros: system::read_user_and_kernel_micros(host_pid)?.iter().sum(),
                     peak_rss_bytes: system::read_peak_memory(host_pid)?,
                 })
             };
@@ -117,6 +135,18 @@ impl Sampler {
             Some(Record::Gateway { time: self.clock.get_time(), gateway, event })
         });
         _ = self.records.send(records.collect());
+    }
+
+    fn sample_machine(&mut self) {
+        let gateways = self.gateways.iter().flat_map(|(index, gateway)| {
+            let member = gateway.store_member.as_ref().map(|it| (Program::Store, &it.process));
+            [(index.role.into(), &gateway.process)].into_iter().chain(member)
+        });
+        let processes = gateways
+            .filter_map(|(program, process)| Some((program, process.get_host_pid()?)))
+            .chain(self.lab_host_pids.iter().map(|&host_pid| (Program::Lab, host_pid)));
+        let usage = self.usage.sample_usage(self.machine, self.clock.get_time(), processes);
+        _ = self.records.send(vec![Record::MachineUsage(Box::new(usage))]);
     }
 
     fn sample_status(&mut self, scheduled_time: Timestamp) -> anyhow::Result<()> {

@@ -49,7 +49,7 @@ pub(crate) struct Testbed {
     pub(crate) deployment: Arc<Deployment>,
     pub(crate) gateways: Arc<Gateways>,
     pub(crate) hosted_shops: HostedShops,
-    /// The time from the start of the first shop until the shops of all machines were ready.
+    /// The time from the start of the first shop until all shops of this machine were ready.
     pub(crate) shop_start_duration: Duration,
     outages: Outages,
 }
@@ -61,7 +61,7 @@ pub(crate) struct Gateway {
     /// Holds its configuration, state, flow log and admin socket.
     pub(crate) directory: PathBuf,
     command_line: Vec<OsString>,
-    store_member: Option<StoreMember>,
+    pub(super) store_member: Option<StoreMember>,
 }
 
 impl Testbed {
@@ -116,9 +116,9 @@ impl Testbed {
             if role == Role::Shop {
                 testbed.start_hosted_shops()?;
             }
+            testbed.shop_start_duration = start.elapsed();
             testbed.cluster.synchronize()?;
             debug!(%role, "started the gateways");
-            testbed.shop_start_duration = start.elapsed();
         }
         testbed.gateways.values().for_each(|gateway| gateway.process.pin());
         Ok(testbed)

@@ -299,6 +299,11 @@ fn set_cores(thread: Pid, cores: &[usize]) {
     _ = sched_setaffinity(thread, &set);
 }
 
+/// Returns the cores that the lab may use.
+pub(super) fn list_cores() -> &'static [usize] {
+    &CORES
+}
+
 /// Returns the number of cores that the lab may use.
 pub(crate) fn get_core_count() -> usize {
     CORES.len().max(1)

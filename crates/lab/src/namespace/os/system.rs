@@ -14,6 +14,9 @@ use nix::sys::signal::Signal;
 use nix::sys::socket::{setsockopt, sockopt};
 use nix::unistd::Pid;
 
+/// `USER_HZ` is 100 on every architecture that Rust supports.
+pub(super) const MICROS_PER_TICK: u64 = 10_000;
+
 /// Waits until one of `descriptors` is readable, with a timeout of nanosecond resolution.
 pub(crate) fn wait_for_input<'a>(
     descriptors: impl IntoIterator<Item = BorrowedFd<'a>>,
@@ -79,14 +82,13 @@ pub(crate) fn list_threads(host_pid: u32) -> impl Iterator<Item = Pid> {
     })
 }
 
-/// Returns the user and system CPU time of a process, in microseconds.
-pub(crate) fn read_cpu_micros(host_pid: u32) -> Option<u64> {
-    /// `USER_HZ` is 100 on every architecture that Rust supports.
-    const MICROS_PER_TICK: u64 = 10_000;
+/// Returns the CPU time of a process in user space and in the kernel, in microseconds.
+pub(crate) fn read_user_and_kernel_micros(host_pid: u32) -> Option<[u64; 2]> {
     let text = fs::read_to_string(format!("/proc/{host_pid}/stat")).ok()?;
     // utime and stime are fields 14 and 15 of proc_pid_stat(5); field 2 ends with a parenthesis.
-    let fields = text.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    Some(fields.filter_map(|field| field.parse::<u64>().ok()).sum::<u64>() * MICROS_PER_TICK)
+    let mut fields = text.rsplit_once(')')?.1.split_whitespace().skip(11);
+    let mut read_field = || Some(fields.next()?.parse::<u64>().ok()? * MICROS_PER_TICK);
+    Some([read_field()?, read_field()?])
 }
 
 /// Returns the peak resident memory of a process, in bytes.
