@@ -29,9 +29,6 @@ use crate::workload::contains_marker;
 /// A packet may wait for others to the same machine for a third of the delay that hides its transfer.
 const DELAY_PER_BATCH_INTERVAL: u32 = 3;
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(3);
-/// Every hub sends to every connector. This limits a machine to 12,500 datagrams per second for
-/// that; a virtual machine's network collapsed at about 50,000.
-const BATCH_INTERVAL_PER_MACHINE: Duration = Duration::from_micros(40);
 
 /// A step on a packet's route. A packet from a shop takes them in this order, and a packet to a
 /// shop takes the first three in reverse.
@@ -164,7 +161,7 @@ impl Links {
             let indices = (0..plan.uplinks.len()).filter(|&index| is_own(plan.uplinks[index].shop));
             indices.map(|index| (index, create_uplink(index))).collect()
         };
-        let mut sending_shops = placement.list_local_shops();
+        let mut sending_shops = placement.list_local(Role::Shop);
         sending_shops.retain(|&shop| {
             record_sender.is_some() && shard_map.get_shard(shop, Direction::Up) == shard
         });
@@ -251,8 +248,7 @@ impl Links {
         let batch_interval = match access {
             Some(access) if access.upstream.is_some() => get_interval(uplink_delay / 2),
             Some(_) => get_interval(uplink_delay),
-            None => get_interval(application_delay)
-                .max(BATCH_INTERVAL_PER_MACHINE * placement.datacenter_machine_count as u32),
+            None => get_interval(application_delay),
         };
         (machine != placement.machine).then_some(NextHop { machine, batch_interval })
     }

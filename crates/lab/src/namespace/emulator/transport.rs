@@ -27,6 +27,10 @@ use crate::topology::AddressOwner;
 const FULL_DATAGRAM_LENGTHS: (usize, usize) = (7400, 30_000);
 /// The bytes that a datagram can have beyond its full length: one packet, and all headers.
 const MAX_EXCESS_LENGTH: usize = 1600;
+/// The least mean time between two datagrams that are not full, for one batch interval. A short
+/// interval would otherwise send one to each machine in every pass, and a virtual machine's network
+/// collapsed at about 50,000 datagrams per second.
+const DATAGRAM_SPACING_NS: i64 = 80_000;
 /// The stages that can follow a transfer, indexed by their code.
 const STAGES: [Stage; 4] = [Stage::Uplink, Stage::Upstream, Stage::Hub, Stage::Delivery];
 
@@ -76,10 +80,39 @@ pub(super) struct Transport {
     /// The open datagrams: the number of the last packet, the time of the first, this machine's
     /// index, and the packets.
     datagrams: FxHashMap<DatagramKey, Vec<u8>>,
-    deadlines: BinaryHeap<Reverse<(i64, DatagramKey)>>,
+    schedule: SendSchedule,
     /// The highest packet number and the number of received packets, for each source.
     inputs: FxHashMap<SocketAddrV4, (u64, u64)>,
     buffer: Vec<u8>,
+}
+
+/// When the open datagrams leave, if they do not fill earlier.
+#[derive(Default)]
+struct SendSchedule {
+    deadlines: BinaryHeap<Reverse<(i64, DatagramKey)>>,
+    /// The keys in `deadlines`.
+    keys: FxHashSet<DatagramKey>,
+    /// For each batch interval, when the datagrams so far would have left at the least spacing.
+    backlog_ends_ns: FxHashMap<Duration, i64>,
+}
+
+impl SendSchedule {
+    fn add_datagram(&mut self, now_ns: i64, key: DatagramKey) {
+        if self.keys.insert(key) {
+            let backlog_end_ns = self.backlog_ends_ns.entry(key.1).or_default();
+            *backlog_end_ns = now_ns.max(*backlog_end_ns + DATAGRAM_SPACING_NS);
+            // Aligned deadlines share their wake-ups.
+            let interval_ns = (key.1.as_nanos() as i64).max(1);
+            let deadline_ns = (now_ns / interval_ns + 1) * interval_ns;
+            self.deadlines.push(Reverse((deadline_ns.max(*backlog_end_ns), key)));
+        }
+    }
+
+    fn pop_due(&mut self, time_ns: i64) -> Option<DatagramKey> {
+        self.deadlines.peek().filter(|Reverse((deadline_ns, _))| *deadline_ns <= time_ns)?;
+        let Reverse((_, key)) = self.deadlines.pop()?;
+        self.keys.take(&key)
+    }
 }
 
 impl Transport {
@@ -102,7 +135,7 @@ impl Transport {
             socket,
             packet_counts: FxHashMap::default(),
             datagrams: FxHashMap::default(),
-            deadlines: BinaryHeap::new(),
+            schedule: SendSchedule::default(),
             inputs: FxHashMap::default(),
             buffer: vec![0; 65_536],
         })
@@ -116,10 +149,8 @@ impl Transport {
         let key = (destination, hop.batch_interval);
         let datagram = self.datagrams.entry(key).or_default();
         if datagram.is_empty() {
-            // Aligned deadlines share their wake-ups.
             let now_ns = read_monotonic_time_ns();
-            let interval_ns = (hop.batch_interval.as_nanos() as i64).max(1);
-            self.deadlines.push(Reverse(((now_ns / interval_ns + 1) * interval_ns, key)));
+            self.schedule.add_datagram(now_ns, key);
             datagram.put_u64(0);
             datagram.put_i64(now_ns - self.peers.clock_offset_ns);
             datagram.put_u16(self.peers.machine as u16);
@@ -144,10 +175,7 @@ impl Transport {
 
     /// Sends the datagrams whose batch interval ends by `time_ns`, on the monotonic clock.
     pub(super) fn flush(&mut self, time_ns: i64) {
-        while let Some(&Reverse((deadline_ns, key))) = self.deadlines.peek()
-            && deadline_ns <= time_ns
-        {
-            self.deadlines.pop();
+        while let Some(key) = self.schedule.pop_due(time_ns) {
             send_datagram(&self.socket, key.0, self.datagrams.entry(key).or_default());
         }
     }
@@ -230,4 +258,26 @@ fn parse_packet(datagram: &mut &[u8], clock_offset_ns: i64) -> Option<RemotePack
     let length = usize::from(datagram.try_get_u16().ok()?);
     let packet = Packet::split(datagram.split_off(..length)?, 0)?.next()?;
     Some(RemotePacket { monotonic_time_ns, source, stage, packet })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn datagrams_wait_longer_only_if_many_machines_have_traffic() {
+        // Each destination gets a packet in every pass of 0.5 ms, for one second.
+        for (machine_count, expected_count) in [(3, 6000), (60, 12_500)] {
+            let mut schedule = SendSchedule::default();
+            let mut sent_count: usize = 0;
+            for now_ns in (0..2000).map(|pass| pass * 500_000) {
+                for port in 0..machine_count {
+                    let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, port);
+                    schedule.add_datagram(now_ns, (address, Duration::from_micros(30)));
+                }
+                sent_count += std::iter::from_fn(|| schedule.pop_due(now_ns + 500_000)).count();
+            }
+            assert_eq!(sent_count, expected_count, "{machine_count} machines");
+        }
+    }
 }

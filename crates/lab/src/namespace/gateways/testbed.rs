@@ -74,8 +74,10 @@ impl Testbed {
     ) -> anyhow::Result<Self> {
         let mut deployment = stack::build_deployment(&plan, &options, &sandbox.work_directory);
         let placement = Placement::new(&plan, &deployment, &options);
-        let worker_counts = (deployment.hubs.iter().map(|hub| hub.workers))
-            .chain(deployment.connectors.iter().map(|connector| connector.get_worker_count()));
+        let hubs = placement.list_local(Role::Hub).into_iter();
+        let connectors = placement.list_local(Role::Connector).into_iter();
+        let worker_counts = (hubs.map(|index| deployment.hubs[index].workers))
+            .chain(connectors.map(|index| deployment.connectors[index].get_worker_count()));
         let cores = CoreLayout::new(&plan, &placement, worker_counts.map(usize::from).sum());
         let network = Network::create(&plan, &placement.list_local_gateways())?;
         debug!("configured the network");
@@ -265,15 +267,14 @@ impl Gateway {
 /// Identifies everything that the machines of one run must agree on.
 pub(crate) fn compute_fingerprint(plan: &Plan, options: &Options) -> [u8; 32] {
     let Options { stack, store, hub_worker_count, connector_worker_count, machines, .. } = options;
-    let counts =
-        machines.as_ref().map(|machines| (machines.addresses.len(), machines.datacenter_count));
+    let machine_count = machines.as_ref().map(|machines| machines.addresses.len());
     let settings = (
         stack,
         store,
         hub_worker_count,
         connector_worker_count,
         options.shop_process_count,
-        counts,
+        machine_count,
     );
     hash_with_label(format!("{settings:?}").as_bytes(), plan.scenario.to_toml().as_bytes())
 }

@@ -36,9 +36,6 @@ pub struct Machines {
     /// Every machine's address. Machine 0 listens on its TCP port, and emulator shard `i` of each
     /// machine on the UDP port plus `i`.
     pub addresses: Vec<SocketAddrV4>,
-    /// How many of the first machines run the hubs, connectors and upstreams. By default each of
-    /// those has its own machine, on at most half of all machines.
-    pub datacenter_count: Option<usize>,
 }
 
 /// The offset of this machine's monotonic clock from that of machine 0.
@@ -73,12 +70,7 @@ impl Cluster {
         fingerprint: [u8; 32],
         record_directory: &Path,
     ) -> anyhow::Result<Self> {
-        let Machines { index, addresses, datacenter_count } = machines;
-        ensure!(
-            datacenter_count.is_none_or(|count| (1..addresses.len()).contains(&count)),
-            "--datacenter-machines must be at least 1, and less than the {} machines",
-            addresses.len()
-        );
+        let Machines { index, addresses } = machines;
         ensure!(*index < addresses.len(), "--machine-index {index} is not in the address list");
         let start_coordinator = || {
             Coordinator::start(addresses[0].port(), addresses.len(), fingerprint, record_directory)

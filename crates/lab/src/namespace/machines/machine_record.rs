@@ -36,9 +36,15 @@ pub fn record_machine(
     directory: &Path,
 ) -> anyhow::Result<PathBuf> {
     let machines = options.machines.clone().context("no machines are listed")?;
+    let (machine_count, hub_count) = (machines.addresses.len(), plan.hub_count);
+    ensure!(
+        machine_count <= hub_count,
+        "--machines has {machine_count} machines for {hub_count} hubs, but each runs at least one \
+         hub; pass --hubs {machine_count}"
+    );
     let header = Header {
         machine: machines.index,
-        machine_count: machines.addresses.len(),
+        machine_count,
         fingerprint: compute_fingerprint(&plan, &options),
         stack: options.stack.get_name().to_owned(),
         scenario_path: plan.scenario.path.clone(),

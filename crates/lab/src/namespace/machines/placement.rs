@@ -2,27 +2,24 @@
 
 use std::sync::Arc;
 
+use nestgate_cluster::find_cell;
 use nestgate_control::deployment::Deployment;
-use nestgate_node::compute_rank;
-use nestgate_wire::{GatewayId, Role};
+use nestgate_wire::Role;
+use rayon::prelude::*;
 
 use crate::history::GatewayIndex;
 use crate::namespace::Options;
 use crate::scenario::Plan;
 
-/// Spreads a hub's traffic, because virtual networks often limit the rate between two machines.
-const MIN_MACHINES_PER_HUB: usize = 5;
-
-/// Assigns hubs, connectors and upstreams to the first machines, and shops to the remaining ones.
+/// Gives each machine whole cells: hubs, with the connectors and the shops that prefer them. Only the
+/// traffic of a shop that has left its cell crosses the network.
 #[derive(Clone, Debug)]
 pub(crate) struct Placement {
     /// This machine's index.
     pub(crate) machine: usize,
     pub(crate) machine_count: usize,
-    hub_count: usize,
-    connector_count: usize,
-    pub(crate) datacenter_machine_count: usize,
-    /// The machine of each shop, counted from the first one that has shops.
+    hub_machines: Arc<[usize]>,
+    connector_machines: Arc<[usize]>,
     shop_machines: Arc<[usize]>,
     /// Whether each shop runs in a thread of the lab, and not as a process.
     is_hosted: Arc<[bool]>,
@@ -35,36 +32,41 @@ impl Placement {
         let machines = options.machines.as_ref();
         let (machine, machine_count) =
             machines.map_or((0, 1), |machines| (machines.index, machines.addresses.len()));
-        let part_count = plan.hub_count + plan.connector_count + plan.upstreams.len();
-        let datacenter_machine_count = (machines.and_then(|machines| machines.datacenter_count))
-            .unwrap_or(part_count.min(machine_count / 2));
-        let shop_machine_count = machine_count - datacenter_machine_count;
-        let connectors =
-            Vec::from_iter(deployment.policy.connectors.iter().map(|entry| entry.key.derive_id()));
+        let cells = deployment.roster.par_iter().zip(&plan.shops).map(|(record, shop)| {
+            let cell = find_cell(&deployment.policy, record.key.derive_id(), &shop.group);
+            (cell.hubs[0], cell.connector.unwrap_or(0))
+        });
+        let (hubs, connectors): (Vec<_>, Vec<_>) = cells.unzip();
+        let hub_machines = assign_hubs(plan, machine_count);
+        let shop_machines = Vec::from_iter(hubs.iter().map(|&hub| hub_machines[hub]));
+        let mut shop_counts = vec![vec![0; machine_count]; plan.connector_count];
+        for (&connector, &machine) in connectors.iter().zip(&shop_machines) {
+            shop_counts[connector][machine] += 1;
+        }
+        // A connector without shops takes the machines in turn.
+        let connector_machines = shop_counts.iter().enumerate().map(|(connector, counts)| {
+            let get_rank = |&index: &usize| (counts[index], index == connector % machine_count);
+            (0..machine_count).max_by_key(get_rank).unwrap_or(0)
+        });
         Self {
             machine,
             machine_count,
-            hub_count: plan.hub_count,
-            connector_count: plan.connector_count,
-            datacenter_machine_count,
-            shop_machines: assign_shops(plan, deployment, shop_machine_count).into(),
+            connector_machines: connector_machines.collect(),
+            hub_machines: hub_machines.into(),
+            shop_machines: shop_machines.into(),
             is_hosted: select_hosted_shops(plan, options.shop_process_count).into(),
-            preferred_connectors: list_preferred(deployment, &connectors).into(),
+            preferred_connectors: connectors.into(),
         }
     }
 
     /// Returns the machine of a gateway, with its applications and its uplinks.
     pub(crate) fn get_machine(&self, gateway: GatewayIndex) -> usize {
-        match gateway.role {
-            Role::Shop => self.datacenter_machine_count + self.shop_machines[gateway.index],
-            Role::Hub => self.get_datacenter_machine(gateway.index),
-            Role::Connector => self.get_datacenter_machine(self.hub_count + gateway.index),
-        }
+        self.list_machines(gateway.role)[gateway.index]
     }
 
     /// Returns the machine that holds both queues of an upstream.
     pub(crate) fn get_upstream_machine(&self, upstream: usize) -> usize {
-        self.get_datacenter_machine(self.hub_count + self.connector_count + upstream)
+        upstream % self.machine_count
     }
 
     pub(crate) fn is_local(&self, gateway: GatewayIndex) -> bool {
@@ -80,30 +82,40 @@ impl Placement {
 
     /// Lists this machine's hubs, connectors and shops, with the hosted ones.
     pub(crate) fn list_all_local_gateways(&self) -> Vec<GatewayIndex> {
-        let counts = [
-            (Role::Hub, self.hub_count),
-            (Role::Connector, self.connector_count),
-            (Role::Shop, self.shop_machines.len()),
-        ];
-        (counts.into_iter())
-            .flat_map(|(role, count)| (0..count).map(move |index| GatewayIndex { role, index }))
-            .filter(|&gateway| self.is_local(gateway))
-            .collect()
+        let list_gateways =
+            |role| self.list_local(role).into_iter().map(move |index| GatewayIndex { role, index });
+        [Role::Hub, Role::Connector, Role::Shop].into_iter().flat_map(list_gateways).collect()
     }
 
-    pub(crate) fn list_local_shops(&self) -> Vec<usize> {
-        let is_local = |&index: &usize| self.is_local(GatewayIndex { role: Role::Shop, index });
-        (0..self.shop_machines.len()).filter(is_local).collect()
+    /// Lists the indices of this machine's gateways with `role`.
+    pub(crate) fn list_local(&self, role: Role) -> Vec<usize> {
+        let machines = self.list_machines(role);
+        (0..machines.len()).filter(|&index| machines[index] == self.machine).collect()
     }
 
     /// Lists the shops that this machine's threads host.
     pub(crate) fn list_hosted_shops(&self) -> Vec<usize> {
-        self.list_local_shops().into_iter().filter(|&shop| self.is_hosted[shop]).collect()
+        self.list_local(Role::Shop).into_iter().filter(|&shop| self.is_hosted[shop]).collect()
     }
 
-    fn get_datacenter_machine(&self, part: usize) -> usize {
-        part % self.datacenter_machine_count.max(1)
+    fn list_machines(&self, role: Role) -> &[usize] {
+        match role {
+            Role::Hub => &self.hub_machines,
+            Role::Connector => &self.connector_machines,
+            Role::Shop => &self.shop_machines,
+        }
     }
+}
+
+/// Consecutive hubs of one site share a machine, because they can share a connector.
+fn assign_hubs(plan: &Plan, machine_count: usize) -> Vec<usize> {
+    let mut hubs = Vec::from_iter(0..plan.hub_count);
+    hubs.sort_by_key(|&hub| plan.get_hub_site(hub));
+    let mut machines = vec![0; hubs.len()];
+    for (position, hub) in hubs.into_iter().enumerate() {
+        machines[hub] = position * machine_count / plan.hub_count;
+    }
+    machines
 }
 
 /// Returns whether each shop is hosted. Every group gets one of the `process_count` processes, and
@@ -121,31 +133,48 @@ fn select_hosted_shops(plan: &Plan, process_count: Option<usize>) -> Vec<bool> {
     is_hosted
 }
 
-/// Lists the index of each shop's first choice among `gateways`.
-fn list_preferred(deployment: &Deployment, gateways: &[GatewayId]) -> Vec<usize> {
-    let shops = deployment.roster.iter().map(|record| record.key.derive_id());
-    let find_preferred =
-        |shop| (0..gateways.len()).min_by_key(|&index| compute_rank(shop, gateways[index]));
-    shops.map(|shop| find_preferred(shop).unwrap_or(0)).collect()
-}
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
 
-/// Gives every machine about the same number of flows. Shops that prefer the same hub share
-/// machines, so that a hub's packets go to few machines and fill large datagrams.
-fn assign_shops(plan: &Plan, deployment: &Deployment, machine_count: usize) -> Vec<usize> {
-    let hubs: Vec<_> = deployment.policy.hubs.iter().map(|hub| hub.key.derive_id()).collect();
-    let mut order: Vec<_> = (0..plan.shops.len()).collect();
-    let preferred_hubs = list_preferred(deployment, &hubs);
-    // The pseudo-random identifier interleaves the groups.
-    order.sort_by_cached_key(|&index| {
-        (preferred_hubs[index], deployment.roster[index].key.derive_id().0)
-    });
-    let total_weight = plan.flows.len() + plan.shops.len();
-    let slice_count = (MIN_MACHINES_PER_HUB * hubs.len()).next_multiple_of(machine_count);
-    let mut machines = vec![0; plan.shops.len()];
-    let mut cumulative_weight = 0;
-    for index in order {
-        machines[index] = cumulative_weight * slice_count / total_weight % machine_count;
-        cumulative_weight += plan.shops[index].flows.len() + 1;
+    use super::*;
+    use crate::namespace::gateways::stack::build_deployment;
+    use crate::namespace::{Machines, Stack, StoreKind};
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn each_shop_shares_a_machine_with_its_hub_and_its_connector() {
+        let text = include_str!("../../../../../scenarios/hub-share.toml");
+        for (hub_count, connector_count, machine_count) in [(6, 6, 6), (6, 12, 6), (6, 6, 3)] {
+            let mut scenario = Scenario::parse(text, Path::new("hub-share.toml")).unwrap();
+            (scenario.hubs.count, scenario.hubs.sites) = (hub_count, 3);
+            scenario.connectors.as_mut().unwrap().count = connector_count;
+            let plan = Plan::new(scenario).unwrap();
+            let addresses = vec!["127.0.0.1:1".parse().unwrap(); machine_count];
+            let options = Options {
+                stack: Stack::Coupled,
+                store: StoreKind::File,
+                hub_worker_count: 1,
+                connector_worker_count: None,
+                shop_process_count: None,
+                log_directory: None,
+                machines: Some(Machines { index: 0, addresses }),
+            };
+            let deployment = build_deployment(&plan, &options, Path::new("unused"));
+            let placement = Placement::new(&plan, &deployment, &options);
+            for (shop, record) in deployment.roster.iter().enumerate() {
+                let cell = find_cell(&deployment.policy, record.key.derive_id(), "standard");
+                let machines = [
+                    placement.hub_machines[cell.hubs[0]],
+                    placement.connector_machines[cell.connector.unwrap()],
+                ];
+                assert_eq!(machines, [placement.shop_machines[shop]; 2], "shop {shop}");
+            }
+            for machine in 0..machine_count {
+                let local = Placement { machine, ..placement.clone() };
+                let counts = [Role::Hub, Role::Connector].map(|role| local.list_local(role).len());
+                assert_eq!(counts, [hub_count, connector_count].map(|it| it / machine_count));
+            }
+        }
     }
-    machines
 }

@@ -54,8 +54,6 @@ const MIN_PINNED_SHOPS_PER_CORE: usize = 4;
 const MIN_PINNED_LOAD_PER_CORE: f64 = 40.0;
 /// The share of the cores for pinned shops. Hubs, connectors and their part of the lab get the rest.
 const SHOP_CORE_SHARE: f64 = 0.625;
-/// The same on a machine that has only shops. The rest carries its network.
-const SHOP_MACHINE_CORE_SHARE: f64 = 0.75;
 /// The tick periods. On one machine, the shards beside hubs and connectors have the short one,
 /// because a packet passes them three times. The generators beside connectors have the long one.
 const TICK_PERIOD: Duration = Duration::from_micros(500);
@@ -107,7 +105,7 @@ pub(crate) struct Tick {
 
 impl CoreLayout {
     pub(crate) fn new(plan: &Plan, placement: &Placement, datacenter_worker_count: usize) -> Self {
-        let shops = placement.list_local_shops();
+        let shops = placement.list_local(Role::Shop);
         let gateways = placement.list_local_gateways();
         let is_single_machine = placement.machine_count == 1;
         let core_count = get_core_count();
@@ -121,20 +119,15 @@ impl CoreLayout {
         let mut shard_count = core_count.div_ceil(CORES_PER_SHARD).min(plan.shops.len() + 1);
         let mut datacenter_shard_count = 0;
         let mut datacenter_cores = Vec::new();
-        if can_pin && (is_overloaded || !is_single_machine) {
-            let share = if is_single_machine { SHOP_CORE_SHARE } else { SHOP_MACHINE_CORE_SHARE };
-            shard_count = (core_count as f64 * share) as usize;
+        if can_pin && is_overloaded {
+            shard_count = (core_count as f64 * SHOP_CORE_SHARE) as usize;
             shop_cores = shared_cores.split_off(core_count - shard_count);
             datacenter_shard_count = shared_cores.len().div_ceil(CORES_PER_DATACENTER_SHARD);
         } else if is_single_machine && core_count >= CORES_PER_SHARD {
             emulator_cores = shared_cores.split_off(core_count - shard_count);
-        } else if shops.is_empty() && gateways.iter().any(|gateway| gateway.role == Role::Hub) {
-            // One shard fills the datagrams to the shops' machines better than several.
-            shard_count = 1;
-            datacenter_shard_count = core_count.div_ceil(CORES_PER_DATACENTER_SHARD);
         }
         let is_heavy = !shop_cores.is_empty() || process_count < shops.len();
-        if is_single_machine && is_heavy && datacenter_worker_count <= shared_cores.len() / 2 {
+        if is_heavy && datacenter_worker_count <= shared_cores.len() / 2 {
             datacenter_cores = shared_cores.split_off(shared_cores.len() - datacenter_worker_count);
         }
         Self {

@@ -44,18 +44,15 @@ pub(crate) struct RunArguments {
     /// [default: all]
     #[arg(long, value_name = "N")]
     shop_processes: Option<usize>,
-    /// Share the run between these machines. Each writes a record for `lab merge` in --report-dir,
-    /// and machine 0 receives a copy of every record.
+    /// Share the run between these machines. Each runs at least one hub, with the connectors and
+    /// shops that prefer it, and writes a record for `lab merge` in --report-dir. Machine 0 receives
+    /// a copy of every record.
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = resolve_address)]
     #[arg(requires_all = ["machine_index", "report_dir"], conflicts_with = "basis")]
     machines: Vec<SocketAddrV4>,
     /// This machine's index in --machines, from 0.
     #[arg(long, value_name = "N", requires = "machines")]
     machine_index: Option<usize>,
-    /// Run the hubs, connectors and upstreams on the first N machines, and the shops on the others.
-    /// [default: one machine each, but at most half of all]
-    #[arg(long, value_name = "N", requires = "machines")]
-    datacenter_machines: Option<usize>,
 }
 
 #[derive(clap::Args)]
@@ -79,11 +76,9 @@ pub(crate) struct ReportArguments {
 pub(super) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Run(arguments) => {
-            let machines = arguments.machine_index.map(|index| Machines {
-                index,
-                addresses: arguments.machines,
-                datacenter_count: arguments.datacenter_machines,
-            });
+            let machines = arguments
+                .machine_index
+                .map(|index| Machines { index, addresses: arguments.machines });
             let plan = arguments.scenario.load_plan()?;
             let options = Options {
                 machines,

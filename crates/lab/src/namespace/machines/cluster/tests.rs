@@ -21,7 +21,7 @@ fn connect_machine(
     fingerprint: [u8; 32],
     directory: &Path,
 ) -> anyhow::Result<Cluster> {
-    let machines = Machines { index, addresses: vec![address; 2], datacenter_count: None };
+    let machines = Machines { index, addresses: vec![address; 2] };
     Cluster::connect(&machines, fingerprint, directory)
 }
 
