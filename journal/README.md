@@ -133,6 +133,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [second-release-checks](second-release-checks.md) | the comparison with the first release, its open faults, and the final promise check | all but the final check: earlier code; its faults are traced in [false-resets](false-resets.md) and [differential-test](differential-test.md) |
 | [fleet](fleet.md) | the runs on several machines, void ones included | |
 | [where-the-time-goes](where-the-time-goes.md) | the main job at full size: its phases, what the machines did, and the limit | |
+| [cells-in-the-lab](cells-in-the-lab.md) | cells instead of roles on several machines; which machines were on time | |
 | [slow-connectors](slow-connectors.md) | starvation on a connector without CPU time, and how shops leave a slow one | |
 | [recorded-noise](recorded-noise.md) | replayed pauses and delays, the stalls over 3 s, and the list of runs of 4,200 shops | |
 | [status-tls](status-tls.md) | a certificate for the status port that is derived from its token | |

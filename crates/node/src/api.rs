@@ -259,6 +259,8 @@ pub enum Event {
     Reachability(Reachability),
     /// A shop has learned its addresses, or they have changed.
     ShopAddresses(ShopAddresses),
+    /// A shop has left its active hub for another, with this cause.
+    HubChanged(&'static str),
     /// The policy has changed a shop's uplinks.
     UplinksChanged(Box<UplinkChange>),
     /// The gateway has begun to acknowledge this version.

@@ -55,6 +55,11 @@ pub enum LogEvent {
         /// The version.
         version: PolicyVersion,
     },
+    /// A shop has left its active hub for another.
+    HubChanged {
+        /// As in the shop's log.
+        cause: String,
+    },
 }
 
 /// Queues events for the writer thread without blocking. The default value discards them.

@@ -387,6 +387,9 @@ impl Node {
             Event::PolicyAcknowledged(version) => {
                 self.record(GatewayEvent::PolicyAcknowledged(*version));
             }
+            Event::HubChanged(cause) => {
+                self.record(GatewayEvent::HubChanged { cause: (*cause).to_owned() });
+            }
             Event::FlowClosed(record) => self.record_flow(record.clone()),
             _ => {}
         }

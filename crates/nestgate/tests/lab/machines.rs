@@ -38,7 +38,13 @@ fn shops_of_a_failed_hub_reach_their_connector_through_another_machine() {
     let report = read_report(create_lab_command("merge").args(&records));
     assert_invariants_hold(&report);
     assert_eq!(report["checks"][0]["value"], 0.0, "flows were reset");
-    assert!(report["breakdown"]["forced_hub_change_count"].as_u64() > Some(0), "{report}");
+    let breakdown = &report["breakdown"];
+    let phases = breakdown["hub_changes"].as_array().expect("a list of phases");
+    let counts =
+        phases.iter().flat_map(|phase| phase["counts"].as_object().expect("counts").values());
+    let change_count: u64 = counts.filter_map(|count| count.as_u64()).sum();
+    let forced_count = breakdown["forced_hub_change_count"].as_u64().expect("a count");
+    assert!((1..=change_count).contains(&forced_count), "{breakdown}");
 }
 
 #[test]

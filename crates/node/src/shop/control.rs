@@ -13,6 +13,7 @@ use super::hub_routes::compare_routes;
 use super::keepalive::{Activity, Schedule};
 use super::secondary::set_attachment;
 use super::services::iter_preferred_connectors;
+use crate::Event;
 use crate::edge::SESSION_TIMEOUT;
 use crate::message::{
     Answer, Bottleneck, ConnectorReport, ConnectorState, MAX_CONNECTORS_PER_MESSAGE,
@@ -251,6 +252,9 @@ impl Shop {
             true => "the hub has restarted, or another of its workers answers",
             false => self.describe_switch(),
         };
+        if self.get_active_hub().is_some_and(|previous| previous != hub) {
+            self.sessions.events.push_back(Event::HubChanged(cause));
+        }
         self.hub_health.handle_hub_change(now);
         let intact_connectors = self.list_intact_connectors(hub);
         self.attach_counter += u32::from(self.attachment.is_some());

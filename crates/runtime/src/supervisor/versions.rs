@@ -100,6 +100,10 @@ impl VersionLog {
                 self.are_uplinks_pending.store(change.is_pending, Ordering::Relaxed);
                 Some(Notification::UplinksChanged(change))
             }
+            WorkerEvent::Event(Event::HubChanged(cause)) => {
+                self.log.record_events([LogEvent::HubChanged { cause: cause.to_owned() }]);
+                None
+            }
             WorkerEvent::Event(Event::Drained) => Some(Notification::WorkerDrained(index)),
             WorkerEvent::Event(_) => None,
             WorkerEvent::Roster(roster) => {

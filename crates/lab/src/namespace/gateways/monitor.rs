@@ -215,7 +215,7 @@ pub(crate) fn read_flow_log(gateway: &Gateway) -> impl Iterator<Item = LogLine> 
     lines.filter_map(|line| serde_json::from_str(&line).ok())
 }
 
-/// Returns the policy events, and the last line of each flow.
+/// Returns the policy events and hub changes, and the last line of each flow.
 fn convert_flow_log(index: GatewayIndex, gateway: &Gateway, clock: ReferenceClock) -> Vec<Record> {
     let mut records = Vec::new();
     let mut flows = BTreeMap::new();
@@ -229,6 +229,9 @@ fn convert_flow_log(index: GatewayIndex, gateway: &Gateway, clock: ReferenceCloc
             }
             LogEvent::PolicyAcknowledged { version } => {
                 records.push(create_record(GatewayEvent::PolicyAcknowledged(version)));
+            }
+            LogEvent::HubChanged { cause } => {
+                records.push(create_record(GatewayEvent::HubChanged { cause }));
             }
             LogEvent::Flow { worker, record } => {
                 let peer_index = record.peer.rsplit('-').next().and_then(|text| text.parse().ok());
