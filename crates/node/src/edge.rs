@@ -268,7 +268,10 @@ impl<State> SessionTable<State> {
             let flows = &mut self.peers[index].session.flows;
             match profile {
                 Ok(profile) => flows.set_profile(summary.flow, profile),
-                Err(reason) => flows.reset_flow(summary.flow, reason),
+                Err(reason) => {
+                    flows.reset_flow(summary.flow, reason);
+                    self.peers[index].session.withdraw_sealed_packets();
+                }
             }
         }
         let withdrawn = self.withdraw_outdated_packets(now, index);
@@ -323,6 +326,7 @@ impl<State> SessionTable<State> {
 
     fn release_spare_capacity(&mut self, now: Timestamp) {
         self.release_at = now + RELEASE_INTERVAL;
+        nestgate_proxy::release_spare_send_buffers();
         self.events.release_spare_capacity();
         self.flows.release_spare_capacity();
         self.reopenings.retries.release_spare_capacity();

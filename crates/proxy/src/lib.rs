@@ -33,5 +33,5 @@ pub use quic::segment::SegmentJoiner;
 pub use quic::subflow::{LONG_RTT, is_handshake_start};
 pub use quic::tls::Credentials;
 pub use routed::{ROUTED_MTU, RoutedQueue};
-pub use session::{Session, SessionState};
+pub use session::{Session, SessionState, release_spare_send_buffers};
 pub use side::Side;

@@ -4,6 +4,7 @@
 //! of every path. A slow path takes bytes from further ahead in a flow, so that the pieces arrive in
 //! order, and takes none while the faster paths have capacity.
 
+mod burst;
 mod chunk_writer;
 mod copies;
 mod elastic;
@@ -12,6 +13,7 @@ mod routed;
 mod session_limiter;
 mod starvation;
 mod test_load;
+mod timers;
 
 use std::time::Duration;
 
@@ -19,11 +21,13 @@ use nestgate_wire::frame::{MAX_INNER_PACKET, MIN_INNER_PACKET, RELAY_OVERHEAD};
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{Class, GatewayId, MAX_PATHS, Routes, Timestamp};
 
+pub(crate) use self::burst::send_due_bursts;
 use self::chunk_writer::ChunkWriter;
 pub(crate) use self::copies::{Copies, HubMessage};
 use self::elastic::{ClassShares, OverheadFilter};
 pub(crate) use self::session_limiter::SessionLimiter;
 use self::starvation::StarvationGuard;
+pub(crate) use self::timers::SendTimers;
 use crate::congestion::controller::PathController;
 use crate::congestion::pacer::Pacer;
 use crate::datagram::DatagramSender;
@@ -41,8 +45,8 @@ const MIN_TURN: usize = 96;
 
 /// The sending state of one path.
 #[derive(Default)]
+#[repr(C, align(64))]
 pub(crate) struct PathSender {
-    pub(crate) controller: PathController,
     pub(crate) pacer: Pacer,
     /// See [`compute_age_bound`](nestgate_wire::compute_age_bound).
     pub(crate) age_bound: Option<f32>,
@@ -60,6 +64,7 @@ pub(crate) struct PathSender {
     /// Whether deferred control messages take the next turn of bulk.
     is_message_turn: bool,
     starvation_guards: [StarvationGuard; 4],
+    pub(crate) controller: PathController,
 }
 
 impl PathSender {
@@ -118,7 +123,7 @@ pub(crate) struct Scheduler<'a, Emit> {
     pub(crate) session_limiter: &'a mut SessionLimiter,
     pub(crate) buffer: &'a mut Vec<u8>,
     pub(crate) emit: Emit,
-    /// When there is more to send without new input.
+    /// When the part that is running has more to send without new input.
     pub(crate) timeout: Timestamp,
 }
 
@@ -126,52 +131,58 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// Sends all that is allowed now, and returns when to run again.
     pub(crate) fn run(mut self) -> Timestamp {
         self.flows.release_urgent_openings();
-        let (mut order, mut active_count) = ([0; MAX_PATHS], 0);
         for path in 0..MAX_PATHS {
-            if self.is_idle(path) {
-                self.timeout = self.timeout.min(self.subflows.idle_until[path]);
-            } else if self.subflows.has_subflows(path) {
-                order[active_count] = path;
-                active_count += 1;
-            } else {
-                self.subflows.idle_until[path] = Timestamp::MAX;
+            if self.has_priority_work(path) {
+                self.visit_subflow(SubflowIndex::new(path, Class::Payment), |this| {
+                    let has_backlog = this.send_priority_traffic(path);
+                    this.paths[path].controller.has_priority_backlog |= has_backlog;
+                    this.paths[path].pacer.has_priority_backlog = has_backlog;
+                });
             }
         }
-        let get_rtt = |path: usize| self.paths[path].controller.signal.base_rtt;
-        order[..active_count].sort_by(|&a, &b| get_rtt(a).total_cmp(&get_rtt(b)));
-        self.update_read_ahead();
-        for &path in &order[..active_count] {
-            self.run_path(path);
-        }
-        self.send_copies();
-        self.timeout
+        self.subflows.timers.session = self.flows.release_deferred(self.now);
+        self.send_between_visits(Self::send_copies);
+        self.serve_elastic_paths();
+        self.subflows.timers.get_scheduler_time().min(self.subflows.timers.get_burst_time())
     }
 
-    /// Whether `path` needs no turn. That spares the cache misses for its pacer and subflows.
-    fn is_idle(&self, path: usize) -> bool {
+    /// Calls `send`, which flushes all that it gives to a subflow. Those subflows keep their timers,
+    /// or get earlier ones, and need no visit.
+    pub(crate) fn send_between_visits(&mut self, send: impl FnOnce(&mut Self)) {
+        let previous_timers = self.subflows.timers.subflows;
+        self.timeout = Timestamp::MAX;
+        send(self);
+        let timers = &mut self.subflows.timers;
+        timers.session = timers.session.min(self.timeout);
+        for (timer, previous) in timers.subflows.iter_mut().zip(previous_timers) {
+            if *timer == Timestamp::ZERO {
+                *timer = previous.min(self.timeout);
+            }
+        }
+    }
+
+    fn has_priority_work(&self, path: usize) -> bool {
         let has_chunks = |class: Class| {
             self.flows.get_scheduled_count(class) > 0
-                && (matches!(class, Class::Video | Class::Bulk)
-                    || self.routes.pinned[class as usize] == Some(path))
+                && self.routes.pinned[class as usize] == Some(path)
         };
-        let has_control = self.routes.control == Some(path)
-            && (self.flows.control.send.get_unsent_length() > 0
-                || self.flows.has_elastic_messages());
-        self.now < self.subflows.idle_until[path]
-            && !has_control
-            && !Class::ALL.into_iter().any(has_chunks)
+        self.now >= self.subflows.timers.subflows[SubflowIndex::new(path, Class::Payment).0]
+            || (self.flows.control.send.get_unsent_length() > 0
+                && self.routes.control == Some(path))
+            || has_chunks(Class::Payment)
+            || has_chunks(Class::Voice)
     }
 
-    fn run_path(&mut self, path: usize) {
-        let other_timeout = std::mem::replace(&mut self.timeout, Timestamp::MAX);
-        self.paths[path].pacer.batch_time = self.batch_time;
-        self.paths[path].pacer.refill(self.now);
-        let has_priority_backlog = self.send_priority_traffic(path);
-        self.paths[path].controller.has_priority_backlog |= has_priority_backlog;
-        let has_backlog = self.send_elastic_traffic(path) || has_priority_backlog;
-        self.paths[path].pacer.has_backlog = has_backlog;
-        self.subflows.idle_until[path] = if has_backlog { Timestamp::ZERO } else { self.timeout };
-        self.timeout = self.timeout.min(other_timeout);
+    /// Calls `send` for the subflow at `index`, and sets its timer to the resulting `timeout`.
+    fn visit_subflow(&mut self, index: SubflowIndex, send: impl FnOnce(&mut Self)) {
+        let pacer = &mut self.paths[index.get_path()].pacer;
+        self.timeout = Timestamp::MAX;
+        if self.subflows.has_subflows(index.get_path()) {
+            pacer.batch_time = self.batch_time;
+            pacer.refill(self.now);
+            send(self);
+        }
+        self.subflows.timers.subflows[index.0] = self.timeout;
     }
 
     /// Whether the streams of `class` may use `path`. Other packets have one path each.

@@ -28,6 +28,7 @@ use rand::rngs::StdRng;
 
 pub use self::handover::SessionState;
 use self::hubs::HubState;
+pub use self::send::release_spare_send_buffers;
 use crate::datagram::{DatagramRefusal, DatagramSender, ReceiptLog};
 use crate::event::SessionEvent;
 use crate::flow::table::FlowTable;
@@ -175,7 +176,7 @@ impl Session {
         controller.handle_signal(now, signal, sent, total_rate);
         pacer.set_limits(now, controller.get_send_limits(now));
         self.needs_turn |= signal.is_suspect || signal.sample_packets.lost > 0;
-        self.needs_send |= self.has_elastic_backlog(path);
+        self.reschedule_path(path);
         if has_resumed {
             self.subflows.resume_path(now, path, &mut self.flows);
             self.maintenance_at = now;
@@ -405,7 +406,7 @@ impl Session {
     fn wake_pinned_path(&mut self, class: Class) {
         let routes = &self.adjusted_routes;
         for path in routes.pinned[class as usize].into_iter().chain(routes.get_routed_path(class)) {
-            self.subflows.idle_until[path] = Timestamp::ZERO;
+            self.subflows.timers.wake_subflow(SubflowIndex::new(path, class));
         }
     }
 

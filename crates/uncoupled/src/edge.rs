@@ -1,6 +1,7 @@
 //! The shop and the connector: the two ends of the inner connections.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read};
 use std::net::SocketAddr;
 
 use bytes::Buf;
@@ -36,6 +37,7 @@ pub struct EdgeGateway {
     /// Whether `Event::PolicyApplied` has been emitted.
     is_ready: bool,
     now: Timestamp,
+    read_buffer: Vec<u8>,
 }
 
 /// How inner packets reach the hub.
@@ -72,6 +74,7 @@ impl EdgeGateway {
             flow_channels: BTreeMap::new(),
             flow_count: 0,
             is_ready: false,
+            read_buffer: Vec::new(),
             now,
         }
     }
@@ -297,11 +300,23 @@ impl Edge for EdgeGateway {
         self.get_flow(flow).map_or(0, |flow| FLOW_BUFFER_BYTES.saturating_sub(flow.unsent.len()))
     }
 
-    fn write_stream(&mut self, _: Timestamp, flow: FlowHandle, data: &[u8]) {
+    fn write_stream_from(
+        &mut self,
+        _: Timestamp,
+        flow: FlowHandle,
+        source: &mut dyn Read,
+        max_length: usize,
+    ) -> io::Result<usize> {
+        let buffer = &mut self.read_buffer;
+        buffer.resize(buffer.len().max(max_length), 0);
+        let length = source.read(&mut buffer[..max_length])?;
+        let buffer = std::mem::take(buffer);
         self.update_flow(flow, |flow| {
-            flow.unsent.extend_from_slice(data);
-            flow.record.accepted_bytes += data.len() as u64;
+            flow.unsent.extend_from_slice(&buffer[..length]);
+            flow.record.accepted_bytes += length as u64;
         });
+        self.read_buffer = buffer;
+        Ok(length)
     }
 
     fn finish_stream(&mut self, _: Timestamp, flow: FlowHandle) {

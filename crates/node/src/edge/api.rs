@@ -1,5 +1,6 @@
 //! The interface between a shop or a connector and its applications' sockets.
 
+use std::io::{self, Read};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -98,7 +99,21 @@ pub trait Edge: Gateway {
     fn poll_write_capacity(&mut self, flow: FlowHandle) -> usize;
 
     /// Appends application bytes, at most the write capacity.
-    fn write_stream(&mut self, now: Timestamp, flow: FlowHandle, data: &[u8]);
+    fn write_stream(&mut self, now: Timestamp, flow: FlowHandle, mut data: &[u8]) {
+        let length = data.len();
+        // The only error is a closed flow.
+        _ = self.write_stream_from(now, flow, &mut data, length);
+    }
+
+    /// Like [`write_stream`](Self::write_stream), with one vectored read of at most `max_length` bytes
+    /// from `source` into the stream's buffer. Returns its result, or `WouldBlock` for a closed flow.
+    fn write_stream_from(
+        &mut self,
+        now: Timestamp,
+        flow: FlowHandle,
+        source: &mut dyn Read,
+        max_length: usize,
+    ) -> io::Result<usize>;
 
     /// Reports that the next byte to be written is TCP urgent data. The write capacity can become
     /// 0.

@@ -1,5 +1,6 @@
 //! The [`Edge`] interface, which is the same for shops and connectors.
 
+use std::io::{self, Read};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -206,13 +207,14 @@ impl<Role: EdgeRole> Edge for Role {
             .map_or(0, |(flows, id)| flows.poll_write_capacity(id))
     }
 
-    fn write_stream(&mut self, now: Timestamp, flow: FlowHandle, data: &[u8]) {
-        if !data.is_empty() {
-            let payload = Payload { length: data.len(), end_sequence: None };
-            self.get_sessions_mut().record_stream_event(now, flow, PaymentEvent::Sent(payload));
-        }
-        self.get_sessions_mut()
-            .update_flow(flow, |session, id| session.flows.write_stream(id, data));
+    fn write_stream_from(
+        &mut self,
+        now: Timestamp,
+        flow: FlowHandle,
+        source: &mut dyn Read,
+        max_length: usize,
+    ) -> io::Result<usize> {
+        self.get_sessions_mut().write_stream_from(now, flow, source, max_length)
     }
 
     fn mark_urgent(&mut self, flow: FlowHandle) {

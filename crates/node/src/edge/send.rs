@@ -1,10 +1,14 @@
 //! The send stage of a worker: which session sends next, and when.
 
+use std::io::{self, Read};
+
 use nestgate_proxy::InnerPacket;
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{GatewayId, Timestamp};
 
 use super::SessionTable;
+use crate::FlowHandle;
+use crate::payment_monitor::{Payload, PaymentEvent};
 use crate::work_queue::WorkQueue;
 
 /// What a visit of a session costs beyond the bytes that it sends, in bytes that take as long.
@@ -28,6 +32,27 @@ impl SendStage {
 }
 
 impl<State> SessionTable<State> {
+    /// See [`Edge::write_stream_from`](crate::Edge::write_stream_from).
+    pub(super) fn write_stream_from(
+        &mut self,
+        now: Timestamp,
+        flow: FlowHandle,
+        source: &mut dyn Read,
+        max_length: usize,
+    ) -> io::Result<usize> {
+        let &(index, id) = self.flows.get(&flow).ok_or(io::ErrorKind::WouldBlock)?;
+        let result = self.peers[index].session.write_stream_from(now, id, source, max_length);
+        let send_at = self.peers[index].session.get_send_time();
+        self.schedule_send(now, index, send_at);
+        // The write can have changed the flow's identifier.
+        self.handle_events(index);
+        if let Ok(length @ 1..) = result {
+            let payload = Payload { length, end_sequence: None };
+            self.record_stream_event(now, flow, PaymentEvent::Sent(payload));
+        }
+        result
+    }
+
     /// Lets the session at `index` send at `send_at` or earlier.
     pub(super) fn schedule_send(&mut self, now: Timestamp, index: usize, send_at: Timestamp) {
         if send_at > now {
@@ -71,11 +96,18 @@ impl<State> SessionTable<State> {
         lowest_priority: Priority,
         emit: &mut impl FnMut(GatewayId, &State, InnerPacket<'_>),
     ) -> usize {
-        if !self.peers.contains(index) {
-            return 0;
+        let (Some(peer), mut byte_count) = (self.peers.get_mut(index), 0) else { return 0 };
+        if lowest_priority == Priority::Elastic
+            && let Some(send_at) = peer.session.send_segments(now, |packet| {
+                byte_count += packet.payload.len();
+                emit(peer.id, &peer.state, packet)
+            })
+        {
+            self.send_stage.queue.replace_timer(index, send_at);
+            return byte_count;
         }
         self.run_due_turn(now, index);
-        let (peer, mut byte_count) = (&mut self.peers[index], 0);
+        let peer = &mut self.peers[index];
         let send_at = peer.session.send_packets(
             now,
             lowest_priority,

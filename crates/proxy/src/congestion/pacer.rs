@@ -72,7 +72,7 @@ impl Totals {
     /// The totals at `at`, which is between `self.at` and the next send in `next`.
     fn interpolate(self, next: &Self, at: Timestamp) -> Self {
         let at = at.max(self.at);
-        let fraction = ((at - self.at).as_secs_f64() / (next.at - self.at).as_secs_f64()).min(1.0);
+        let fraction = (measure_seconds(self.at, at) / measure_seconds(self.at, next.at)).min(1.0);
         Self {
             at,
             sent_bytes: self.sent_bytes,
@@ -89,8 +89,9 @@ pub(crate) struct Pacer {
     credit: f64,
     priority_credits: [f64; 2],
     pub(crate) shallow: ShallowBuffer,
-    /// Whether traffic is waiting for this pacer.
-    pub(crate) has_backlog: bool,
+    /// Whether video or bulk is waiting for this pacer, and whether payments or voice are.
+    pub(crate) has_elastic_backlog: bool,
+    pub(crate) has_priority_backlog: bool,
     /// See [`Session::send_packets`](crate::Session::send_packets).
     pub(crate) batch_time: f64,
     /// Whether the latest packet filled the window.
@@ -110,28 +111,31 @@ impl Pacer {
 
     /// Adds the credit earned since the last call.
     pub(crate) fn refill(&mut self, now: Timestamp) {
-        let elapsed = (now.as_nanos() - self.totals.at.as_nanos()) as f64 / 1e9;
+        if now == self.totals.at {
+            return;
+        }
+        let elapsed = measure_seconds(self.totals.at, now);
+        let has_backlog = self.has_elastic_backlog || self.has_priority_backlog;
         let SendLimits { rate, priority_rate, ref probe_rtt_interval, .. } = self.limits;
-        let paused = (now.min(probe_rtt_interval.end)
-            - self.totals.at.max(probe_rtt_interval.start))
-        .as_secs_f64();
-        let was_waiting_for_timer = self.has_backlog && self.credit < 0.0 && !self.is_window_full;
+        let paused = measure_seconds(
+            self.totals.at.max(probe_rtt_interval.start),
+            now.min(probe_rtt_interval.end),
+        );
+        let was_waiting_for_timer = has_backlog && self.credit < 0.0 && !self.is_window_full;
         let previous_credit = self.credit;
         let credit = self.credit + rate * (elapsed - paused);
-        if elapsed > 0.0 {
-            // One stall of an idle host earns no burst, which would queue the voice behind it.
-            let credit_time = if was_waiting_for_timer {
-                2.0 * self.get_batch_time()
-            } else {
-                self.get_burst_interval()
-            };
-            self.credit = credit.min(rate * credit_time.max(MAX_CREDIT_TIME));
-        }
+        // One stall of an idle host earns no burst, which would queue the voice behind it.
+        let credit_time = if was_waiting_for_timer {
+            2.0 * self.get_batch_time()
+        } else {
+            self.get_burst_interval()
+        };
+        self.credit = credit.min(rate * credit_time.max(MAX_CREDIT_TIME));
         self.priority_credits = self
             .priority_credits
             .map(|credit| (credit + priority_rate * elapsed).min(PRIORITY_BURST));
         self.totals.at = now;
-        if self.has_backlog {
+        if has_backlog {
             self.totals.pacing_limited_time += elapsed;
             self.totals.paced_bytes += (self.credit - previous_credit).max(0.0);
         }
@@ -165,7 +169,8 @@ impl Pacer {
         if self.get_available_window() <= 0.0 {
             return Timestamp::MAX;
         }
-        let batch_at = self.elastic_sent_at + Duration::from_secs_f64(self.get_burst_interval());
+        let batch_at =
+            self.elastic_sent_at + Duration::from_nanos((self.get_burst_interval() * 1e9) as u64);
         let send_at = self
             .get_refill_time(self.credit, self.limits.rate)
             .max(self.shallow.get_elastic_send_time())
@@ -228,7 +233,7 @@ impl Pacer {
         }
         self.reported =
             self.reported.interpolate(self.history.front().unwrap_or(&self.totals), sent_at);
-        let elapsed = (self.reported.at - previous.at).as_secs_f64();
+        let elapsed = measure_seconds(previous.at, self.reported.at);
         let limited_time = self.reported.pacing_limited_time - previous.pacing_limited_time;
         if elapsed <= 0.0 || limited_time < HISTORY_SPACING.as_secs_f64() {
             return SendSample::default();
@@ -258,6 +263,11 @@ impl Pacer {
         }
         self.totals.at + Duration::from_nanos((-credit / rate * 1e9) as u64 + 1)
     }
+}
+
+/// The time from `start` to `end`, or 0. A `Duration` would cost two more divisions.
+fn measure_seconds(start: Timestamp, end: Timestamp) -> f64 {
+    end.as_nanos().saturating_sub(start.as_nanos()) as f64 / 1e9
 }
 
 #[cfg(test)]
@@ -297,8 +307,8 @@ mod tests {
     }
 
     /// Runs a backlogged sender of 1,000 packets a second for 2 s. Returns its packets and its bursts.
-    fn count_packets_and_bursts(batch_time: f64, lateness: Duration) -> (usize, usize) {
-        let mut pacer = Pacer { has_backlog: true, batch_time, ..Pacer::default() };
+    fn count_packets_and_bursts(batch_time: f64, wakeup_delay: Duration) -> (usize, usize) {
+        let mut pacer = Pacer { has_elastic_backlog: true, batch_time, ..Pacer::default() };
         let mut now = Timestamp::ZERO;
         let limits =
             SendLimits { rate: 1.5e6, window: 1e9, max_batch_time: 1.0, ..SendLimits::default() };
@@ -312,18 +322,18 @@ mod tests {
                 packet_count += burst;
             }
             burst_count += 1;
-            now = pacer.get_send_time() + lateness;
+            now = pacer.get_send_time() + wakeup_delay;
         }
         (packet_count, burst_count)
     }
 
     #[test]
     fn batch_time_lengthens_bursts_and_keeps_the_rate() {
-        for (batch_time, lateness_micros, expected_bursts) in
+        for (batch_time, delay_micros, expected_bursts) in
             [(0.0, 0, 1990..2010), (0.004, 0, 495..505), (0.004, 1000, 395..405)]
         {
             let (packet_count, burst_count) =
-                count_packets_and_bursts(batch_time, Duration::from_micros(lateness_micros));
+                count_packets_and_bursts(batch_time, Duration::from_micros(delay_micros));
             assert!((1990..2010).contains(&packet_count), "{packet_count} packets");
             assert!(expected_bursts.contains(&burst_count), "{burst_count} bursts");
         }

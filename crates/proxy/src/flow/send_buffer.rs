@@ -1,10 +1,24 @@
 //! The bytes of a stream from the application's write until their acknowledgement.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::io::{self, IoSliceMut, Read};
 use std::ops::Range;
 
 /// Bytes are kept in blocks, so that memory follows the backlog and growth copies nothing.
 const BLOCK_SIZE: usize = if cfg!(test) { 16 } else { 8 << 10 };
+/// The most unused blocks that a thread keeps: the bytes of two reports on a fast flow.
+const MAX_SPARE_BLOCKS: usize = 64;
+
+thread_local! {
+    /// A read needs initialized memory, and these blocks provide it without a `memset`.
+    static SPARE_BLOCKS: RefCell<Vec<Box<[u8]>>> = RefCell::default();
+}
+
+/// Frees this thread's unused blocks, each of which keeps a page of the allocator resident.
+pub(crate) fn release_spare_blocks() {
+    SPARE_BLOCKS.take();
+}
 
 /// A shorter run of unsent bytes before a taken range would become a short packet of its own.
 const MIN_GAP: u64 = if cfg!(test) { 8 } else { 1400 };
@@ -20,8 +34,8 @@ pub(crate) struct SendBuffer {
     /// Every byte before this offset is acknowledged.
     start: u64,
     end: u64,
-    /// All but the last are full.
-    blocks: VecDeque<Vec<u8>>,
+    /// All but the last are full. Each has `BLOCK_SIZE` bytes, except the only one of a short write.
+    blocks: VecDeque<Box<[u8]>>,
     /// The offset of the first byte of the first block.
     blocks_start: u64,
     /// Sorted, disjoint ranges that no subflow holds.
@@ -98,15 +112,56 @@ impl SendBuffer {
 
     /// Appends bytes that cannot be taken before [`release_withheld`](Self::release_withheld).
     pub(crate) fn append_withheld(&mut self, mut data: &[u8]) {
-        self.end += data.len() as u64;
-        self.withheld_length += data.len();
-        if let Some(last) = self.blocks.back_mut() {
-            let (head, tail) = data.split_at(data.len().min(BLOCK_SIZE - last.len()));
-            last.reserve_exact(BLOCK_SIZE - last.len());
-            last.extend_from_slice(head);
-            data = tail;
-        }
-        self.blocks.extend(data.chunks(BLOCK_SIZE).map(<[u8]>::to_vec));
+        let length = data.len();
+        self.read_withheld(&mut data, length).expect("reading a slice cannot fail");
+    }
+
+    /// Like [`append_withheld`](Self::append_withheld), with one vectored read of at most
+    /// `max_length` bytes straight into the blocks. Returns the result of that read.
+    pub(crate) fn read_withheld(
+        &mut self,
+        source: &mut dyn Read,
+        max_length: usize,
+    ) -> io::Result<usize> {
+        let used_length = (self.end - self.blocks_start) as usize % BLOCK_SIZE;
+        let tail_length = (BLOCK_SIZE - used_length) % BLOCK_SIZE;
+        let count_new_blocks =
+            |length: usize| length.saturating_sub(tail_length).div_ceil(BLOCK_SIZE);
+        SPARE_BLOCKS.with_borrow_mut(|spare_blocks| {
+            let allocate_block = || vec![0; BLOCK_SIZE].into_boxed_slice();
+            if let Some(short) = self.blocks.back_mut().filter(|last| last.len() < BLOCK_SIZE) {
+                let mut block = spare_blocks.pop().unwrap_or_else(allocate_block);
+                block[..short.len()].copy_from_slice(short);
+                *short = block;
+            }
+            spare_blocks
+                .resize_with(spare_blocks.len().max(count_new_blocks(max_length)), allocate_block);
+            let tail = self.blocks.back_mut().filter(|_| tail_length > 0);
+            let tail = tail.map(|last| &mut last[used_length..]);
+            let targets = tail.into_iter().chain(spare_blocks.iter_mut().rev().map(|it| &mut **it));
+            let mut slices = Vec::with_capacity(count_new_blocks(max_length) + 1);
+            let mut remaining_length = max_length;
+            for target in targets.take(usize::from(tail_length > 0) + count_new_blocks(max_length))
+            {
+                let length = target.len().min(remaining_length);
+                remaining_length -= length;
+                slices.push(IoSliceMut::new(&mut target[..length]));
+            }
+            let result = source.read_vectored(&mut slices);
+            let length = *result.as_ref().unwrap_or(&0);
+            let first_index = spare_blocks.len() - count_new_blocks(length);
+            self.blocks.extend(spare_blocks.drain(first_index..).rev());
+            self.end += length as u64;
+            self.withheld_length += length;
+            // Thousands of flows with one short request each must not hold a block each.
+            let stored_length = (self.end - self.blocks_start) as usize;
+            if (1..BLOCK_SIZE / 2).contains(&stored_length) && (used_length == 0 || length == 0) {
+                let short = self.blocks[0][..stored_length].into();
+                spare_blocks.push(std::mem::replace(&mut self.blocks[0], short));
+            }
+            spare_blocks.truncate(MAX_SPARE_BLOCKS);
+            result
+        })
     }
 
     /// Takes at most `max_length` consecutive unsent bytes, after the first `skip` unsent bytes.
@@ -174,7 +229,7 @@ impl SendBuffer {
                 return Some(self.blocks_start + (index * BLOCK_SIZE) as u64);
             }
             *budget = budget.saturating_sub(block.len());
-            *block = block.as_slice().to_vec();
+            *block = block.clone();
         }
         None
     }
@@ -191,10 +246,15 @@ impl SendBuffer {
                 self.unsent.pop_front();
             }
         }
-        while let Some(block) =
-            self.blocks.pop_front_if(|block| self.blocks_start + block.len() as u64 <= self.start)
+        while self.end.min(self.blocks_start + BLOCK_SIZE as u64) <= self.start
+            && let Some(block) = self.blocks.pop_front()
         {
-            self.blocks_start += block.len() as u64;
+            self.blocks_start = self.end.min(self.blocks_start + BLOCK_SIZE as u64);
+            SPARE_BLOCKS.with_borrow_mut(|spare_blocks| {
+                if block.len() == BLOCK_SIZE && spare_blocks.len() < MAX_SPARE_BLOCKS {
+                    spare_blocks.push(block);
+                }
+            });
         }
         length
     }
@@ -206,6 +266,14 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn short_write_holds_no_whole_block_after_a_read_without_bytes() {
+        let mut buffer = SendBuffer::default();
+        buffer.append(b"pay");
+        assert_eq!(buffer.read_withheld(&mut io::empty(), 100).unwrap(), 0);
+        assert_eq!(buffer.blocks, [Box::from(*b"pay")]);
+    }
+
     proptest! {
         #[test]
         fn every_unacknowledged_byte_is_unsent_or_taken_exactly_once(
@@ -214,7 +282,11 @@ mod tests {
             let (mut buffer, mut taken) = (SendBuffer::default(), Vec::new());
             for (operation, a, b) in steps {
                 match operation {
-                    0 => buffer.append(&(buffer.get_end()..).take(a).map(|offset| offset as u8).collect::<Vec<_>>()),
+                    0 => {
+                        let bytes = Vec::from_iter((buffer.get_end()..).take(a).map(|offset| offset as u8));
+                        prop_assert_eq!(buffer.read_withheld(&mut &bytes[..], 2 * b).unwrap(), a.min(2 * b));
+                        buffer.release_withheld(usize::MAX);
+                    }
                     1 => if let Some(range) = buffer.take_unsent(a, b) {
                         let mut bytes = Vec::new();
                         buffer.copy_range(range.clone(), &mut bytes);
@@ -225,6 +297,8 @@ mod tests {
                     3 => drop(buffer.reallocate_blocks(buffer.get_start() + a as u64, &mut { b })),
                     _ => drop(buffer.acknowledge((buffer.get_start() + b as u64 / 4).min(buffer.get_end()))),
                 }
+                let memory: usize = buffer.blocks.iter().map(|block| block.len()).sum();
+                prop_assert!(memory <= buffer.get_length().min(1) * (buffer.get_length() + 2 * BLOCK_SIZE));
                 let unsent = buffer.unsent.iter().cloned().flatten();
                 prop_assert_eq!(unsent.clone().count(), buffer.get_unsent_length());
                 let mut offsets: Vec<_> = taken.iter().cloned().flatten().filter(|&offset| offset >= buffer.start).chain(unsent).collect();

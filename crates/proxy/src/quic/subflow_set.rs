@@ -12,14 +12,16 @@ use crate::flow::table::FlowTable;
 use crate::message::{Report, SubflowReceipt};
 use crate::quic::connection::{ConnectionKind, ConnectionSettings};
 use crate::quic::segment::SEGMENT_MARKER;
+use crate::quic::segmented_packet::SegmentedPacket;
 use crate::quic::subflow::{LONG_RTT, SentChunk, StallStart, Subflow, SubflowSettings};
 use crate::quic::tls::Credentials;
+use crate::scheduler::SendTimers;
 use crate::side::Side;
 
 /// The classes that have a subflow on each path. Voice and control use that of payments (the
 /// priority subflow), and bulk uses that of video (the elastic subflow).
 pub(crate) const SUBFLOW_CLASSES: [Class; 2] = [Class::Payment, Class::Video];
-const SUBFLOW_COUNT: usize = MAX_PATHS * SUBFLOW_CLASSES.len();
+pub(crate) const SUBFLOW_COUNT: usize = MAX_PATHS * SUBFLOW_CLASSES.len();
 /// On a working path, a subflow gets a ping after this long without an answer, plus one RTT.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(700);
 /// A subflow without progress is restarted or replaced after this long. That leaves the repair one
@@ -62,7 +64,7 @@ const HANDSHAKE_SPACING_RTTS: f32 = 0.125;
 
 /// The path and class of a subflow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct SubflowIndex(usize);
+pub(crate) struct SubflowIndex(pub(crate) usize);
 
 impl SubflowIndex {
     pub(crate) fn new(path: usize, class: Class) -> Self {
@@ -105,9 +107,8 @@ pub(crate) struct SubflowSet {
     pub(crate) local_instance: u64,
     pub(crate) peer_key: PublicKey,
     slots: [Slot; SUBFLOW_COUNT],
-    /// Per path, until when its subflows have nothing to send by themselves. Access to one for
-    /// sending resets the time.
-    pub(crate) idle_until: [Timestamp; MAX_PATHS],
+    /// Access to a subflow for sending makes its timer expire.
+    pub(crate) timers: SendTimers,
     /// At the shop: whether the session's hub drops packets for lack of CPU time.
     pub(crate) is_hub_saturated: bool,
     rng: StdRng,
@@ -122,7 +123,7 @@ impl SubflowSet {
             local_instance: rng.random(),
             peer_key,
             slots,
-            idle_until: Default::default(),
+            timers: SendTimers::default(),
             is_hub_saturated: false,
             rng,
         }
@@ -163,14 +164,33 @@ impl SubflowSet {
 
     /// The current subflow and the handshake that may replace it.
     pub(crate) fn iter_slot(&mut self, index: SubflowIndex) -> impl Iterator<Item = &mut Subflow> {
-        self.idle_until[index.get_path()] = Timestamp::ZERO;
+        self.timers.wake_subflow(index);
         let slot = &mut self.slots[index.0];
         slot.current.iter_mut().chain(&mut slot.candidate).map(Box::as_mut)
     }
 
     pub(crate) fn get_usable(&mut self, index: SubflowIndex) -> Option<&mut Subflow> {
-        self.idle_until[index.get_path()] = Timestamp::ZERO;
+        self.timers.wake_subflow(index);
         self.slots[index.0].current.as_deref_mut().filter(|subflow| subflow.is_usable())
+    }
+
+    /// The packet of video or bulk whose segments have begun to leave on `path`.
+    pub(crate) fn get_sealed_packet_mut(&mut self, path: usize) -> Option<&mut SegmentedPacket> {
+        let subflow = self.slots[SubflowIndex::new(path, Class::Bulk).0].current.as_mut()?;
+        // The test of `sent_chunks` spares an idle subflow a cache line.
+        let has_chunks = subflow.is_usable() && !subflow.sent_chunks.is_empty();
+        subflow.elastic.unsent.as_mut().filter(|_| has_chunks)
+    }
+
+    /// Discards the unsent segments of every sealed packet, and returns its chunks to their flows.
+    pub(crate) fn withdraw_sealed_packets(&mut self, flows: &mut FlowTable) {
+        for subflow in self.slots.iter_mut().filter_map(|slot| slot.current.as_mut()) {
+            if subflow.elastic.unsent.take().is_some() {
+                let position = subflow.elastic.next_number;
+                let pop_chunk = || subflow.sent_chunks.pop_back_if(|it| it.position == position);
+                reinject(std::iter::from_fn(pop_chunk), flows);
+            }
+        }
     }
 
     pub(crate) fn is_usable(&self, index: SubflowIndex) -> bool {
@@ -216,7 +236,7 @@ impl SubflowSet {
         slots.iter().any(|slot| slot.current.is_some() || slot.candidate.is_some())
     }
 
-    /// The subflow with `generation`. The caller updates `idle_until` if it gives that one work.
+    /// The subflow with `generation`. The caller updates `timers` if it gives that one work.
     pub(crate) fn find(&mut self, index: SubflowIndex, generation: u8) -> Option<&mut Subflow> {
         let slot = &mut self.slots[index.0];
         let mut subflows = slot.current.iter_mut().chain(&mut slot.candidate).map(Box::as_mut);
@@ -237,7 +257,7 @@ impl SubflowSet {
                 Subflow::accept(now, &self.make_settings(index, generation, signal), packet)
         {
             self.slots[index.0].candidate = Some(subflow);
-            self.idle_until[index.get_path()] = Timestamp::ZERO;
+            self.timers.wake_subflow(index);
         }
     }
 
@@ -305,7 +325,7 @@ impl SubflowSet {
     pub(crate) fn repeat_handshakes(&mut self, now: Timestamp) {
         for subflow in self.slots.iter_mut().filter_map(|slot| slot.current.as_mut()) {
             if subflow.repeat_handshake(now) {
-                self.idle_until = Default::default();
+                self.timers.wake_all_subflows();
             }
         }
     }
@@ -365,7 +385,7 @@ impl SubflowSet {
         signals: [&PathSignal; MAX_PATHS],
         flows: &mut FlowTable,
     ) -> Timestamp {
-        self.idle_until = Default::default();
+        self.timers.wake_all_subflows();
         let mut next_connect_at = Timestamp::MAX;
         let is_shop = self.credentials.side == Side::Shop;
         for index in SubflowIndex::iter_all() {

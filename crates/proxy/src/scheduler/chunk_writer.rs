@@ -1,5 +1,7 @@
 //! Fills one QUIC packet with chunks of flows.
 
+use std::cell::Cell;
+
 use bytes::{Buf, Bytes};
 use nestgate_wire::{Timestamp, encode_record};
 
@@ -15,6 +17,12 @@ const MIN_CHUNK: usize = 32;
 /// Unused bytes before a DATAGRAM frame. quinn copies the frame to a few bytes past the start of
 /// another page-aligned buffer, and at that distance `rep movsb` is several times slower on AMD Zen 3.
 const FRAME_OFFSET: usize = 128;
+
+thread_local! {
+    /// The buffer of the latest DATAGRAM frame, without bytes. quinn has released it by the time of
+    /// the next one, so all sessions build their frames in the same cached memory.
+    static FRAME_BUFFER: Cell<Bytes> = Cell::default();
+}
 
 /// Collects the chunks of one packet, and records them as in flight.
 pub(super) struct ChunkWriter<'a> {
@@ -35,7 +43,8 @@ impl<'a> ChunkWriter<'a> {
 
     /// Starts a DATAGRAM frame of at most `capacity` bytes on an elastic subflow.
     pub(super) fn for_datagram(now: Timestamp, subflow: &'a mut Subflow, capacity: usize) -> Self {
-        let mut bytes = vec![0; FRAME_OFFSET];
+        let mut bytes = Vec::from(FRAME_BUFFER.take());
+        bytes.resize(FRAME_OFFSET, 0);
         encode_record(&DatagramHeader::Chunks { number: subflow.elastic.next_number }, &mut bytes);
         subflow.elastic.next_number += 1;
         Self { now, subflow, bytes, capacity: FRAME_OFFSET + capacity, is_datagram: true }
@@ -79,6 +88,9 @@ impl<'a> ChunkWriter<'a> {
         let length = self.bytes.len();
         if self.is_datagram {
             let mut frame = Bytes::from(self.bytes);
+            let mut spare = frame.clone();
+            spare.clear();
+            FRAME_BUFFER.set(spare);
             frame.advance(FRAME_OFFSET);
             self.subflow.send_datagram(self.now, frame, false);
             return length - FRAME_OFFSET;

@@ -7,7 +7,7 @@ use nestgate_wire::packet::{MAX_BATCH_PACKETS, Priority};
 use nestgate_wire::{Class, MAX_PATHS, Timestamp};
 
 use super::chunk_writer::ChunkWriter;
-use super::{Content, Scheduler, emit_payload};
+use super::{Content, Scheduler};
 use crate::packet::InnerPacket;
 use crate::quic::connection::DATAGRAM_OVERHEAD;
 use crate::quic::segment::TRAILER_LENGTH;
@@ -156,8 +156,59 @@ fn compute_segment_count(byte_count: f64, loss: f32, segment_size: usize) -> usi
 }
 
 impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
+    /// Visits the elastic subflows that have work, the fastest path first.
+    pub(super) fn serve_elastic_paths(&mut self) {
+        let has_sources = self.has_elastic_flows() || self.flows.has_elastic_messages();
+        if self.lowest_priority == Priority::Urgent {
+            if has_sources {
+                self.subflows.timers.session = self.now;
+            }
+            return;
+        }
+        let (mut order, mut path_count) = ([0; MAX_PATHS], 0);
+        for path in 0..MAX_PATHS {
+            if self.is_elastic_timer_due(path) || (has_sources && self.subflows.has_subflows(path))
+            {
+                order[path_count] = path;
+                path_count += 1;
+            }
+        }
+        let get_rtt = |path: usize| self.paths[path].controller.signal.base_rtt;
+        order[..path_count].sort_by(|&a, &b| get_rtt(a).total_cmp(&get_rtt(b)));
+        self.update_read_ahead();
+        for &path in &order[..path_count] {
+            if self.is_elastic_timer_due(path) || self.has_unscheduled_work(path) {
+                self.subflows.timers.bursts[path] = Timestamp::MAX;
+                self.visit_subflow(SubflowIndex::new(path, Class::Bulk), |this| {
+                    this.send_elastic_traffic(path)
+                });
+            }
+        }
+    }
+
+    fn has_elastic_flows(&self) -> bool {
+        self.flows.get_scheduled_count(Class::Video) + self.flows.get_scheduled_count(Class::Bulk)
+            > 0
+    }
+
+    fn is_elastic_timer_due(&self, path: usize) -> bool {
+        let timers = &self.subflows.timers;
+        self.now >= timers.subflows[SubflowIndex::new(path, Class::Bulk).0].min(timers.bursts[path])
+    }
+
+    /// Whether `path` has work that its next burst does not cover.
+    fn has_unscheduled_work(&mut self, path: usize) -> bool {
+        let has_backlog = self.subflows.timers.bursts[path] < Timestamp::MAX;
+        let has_messages = self.has_deferred_messages(path);
+        self.subflows.timers.has_only_segments[path] &= !has_messages;
+        !has_backlog
+            && (has_messages
+                || self.has_sendable_flow(path, Class::Video)
+                || self.has_sendable_flow(path, Class::Bulk))
+    }
+
     /// Tells the flow table how many unsent bytes keep the slow paths busy.
-    pub(super) fn update_read_ahead(&mut self) {
+    fn update_read_ahead(&mut self) {
         for class in [Class::Video, Class::Bulk] {
             if self.flows.get_scheduled_count(class) > 0 {
                 let is_single_path = self.get_only_path(class).is_some();
@@ -174,27 +225,27 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         }
     }
 
-    /// Returns whether traffic is left waiting.
-    pub(super) fn send_elastic_traffic(&mut self, path: usize) -> bool {
+    fn send_elastic_traffic(&mut self, path: usize) {
         let has_backlog = self.send_bursts(path);
-        self.paths[path].shares.has_backlog = has_backlog;
+        let mut has_packets = false;
         for class in [Class::Video, Class::Bulk] {
             self.send_overdue_routed(path, class);
+            has_packets |= self.has_datagrams(path, class) || self.has_routed_packets(path, class);
         }
-        if has_backlog {
-            self.timeout = self.timeout.min(self.paths[path].pacer.get_send_time());
-        }
+        let has_segments = has_backlog && self.get_unsent_class(path).is_some();
         // A backlog of datagrams or routed packets shows the receiver no gap: they have no numbers.
-        let has_chunks = |class| self.flows.get_scheduled_count(class) > 0;
-        let expects_chunks = has_backlog
-            && (has_chunks(Class::Video)
-                || has_chunks(Class::Bulk)
-                || self.get_unsent_class(path).is_some());
-        if !expects_chunks {
+        if !(has_segments || (has_backlog && self.has_elastic_flows())) {
             self.send_probe(path);
         }
         self.flush(path, Class::Video, Content::Control);
-        has_backlog
+        self.subflows.timers.has_only_segments[path] =
+            has_segments && !has_packets && !self.has_deferred_messages(path);
+        let sender = &mut self.paths[path];
+        sender.shares.has_backlog = has_backlog;
+        sender.pacer.has_elastic_backlog = has_backlog;
+        if has_backlog {
+            self.subflows.timers.bursts[path] = sender.pacer.get_send_time();
+        }
     }
 
     /// The unsent bytes of each flow that `path` leaves to faster paths.
@@ -226,10 +277,6 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 burst = self.paths[path].pacer.get_burst(wire_size).min(MAX_BATCH_PACKETS);
             }
             if burst == 0 {
-                return true;
-            }
-            if self.lowest_priority == Priority::Urgent {
-                self.timeout = self.now;
                 return true;
             }
             let is_message_turn = &mut self.paths[path].is_message_turn;
@@ -309,12 +356,9 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             return bytes;
         };
         if let Some(packet) = &mut subflow.elastic.unsent {
-            let template = Content::Chunks.make_packet(path, packet.class);
             // An ACK can add one segment to a packet that was sized for this burst.
             let max_count = burst + usize::from(self.now < sender.shares.pause_effect_until);
-            packet.emit_segments(max_count, |segment| {
-                bytes += emit_payload(&mut sender.pacer, &mut self.emit, template, segment);
-            });
+            bytes += sender.send_segments(path, packet, max_count, &mut self.emit);
         }
         subflow.elastic.unsent.take_if(|packet| packet.is_sent());
         subflow.elastic.probe_timer.restart(self.now, sender.controller.signal.loss);
@@ -390,12 +434,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
     /// The class of the packet whose segments have begun to leave on `path`.
     pub(super) fn get_unsent_class(&mut self, path: usize) -> Option<Class> {
-        let subflow = self.subflows.get_usable(SubflowIndex::new(path, Class::Bulk))?;
-        // The test of `sent_chunks` spares an idle subflow a cache line.
-        if subflow.sent_chunks.is_empty() {
-            return None;
-        }
-        subflow.elastic.unsent.as_ref().map(|packet| packet.class)
+        self.subflows.get_sealed_packet_mut(path).map(|packet| packet.class)
     }
 
     fn measure_faster_paths(&self, path: usize, class: Class) -> FasterPaths {

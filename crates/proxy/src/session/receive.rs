@@ -39,7 +39,7 @@ impl Session {
         let result = subflow.handle_packet(now, packet, &mut incoming);
         let mut instance = subflow.get_peer_instance();
         let transmit_at = subflow.get_transmit_time();
-        self.subflows.idle_until[path] = self.subflows.idle_until[path].min(transmit_at);
+        self.subflows.timers.set_timer(index, transmit_at);
         let result = result.and_then(|()| {
             incoming.drain(..).try_for_each(|item| match item {
                 Incoming::Stream(StreamItem::Instance(announced)) => {
@@ -58,7 +58,7 @@ impl Session {
                         let mut frame = Vec::new();
                         encode_record(&DatagramHeader::Retired { instance: announced }, &mut frame);
                         subflow.send_datagram(now, frame.into(), false);
-                        self.subflows.idle_until[path] = Timestamp::ZERO;
+                        self.subflows.timers.wake_subflow(index);
                     }
                     Ok(())
                 }

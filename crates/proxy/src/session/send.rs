@@ -1,15 +1,52 @@
 //! The send stage of a session. It runs after each turn, and by itself when the pacer allows more.
 
+use std::io::{self, Read};
 use std::time::Duration;
 
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{Class, Timestamp};
 
 use super::Session;
+use crate::flow_descriptor::FlowId;
 use crate::packet::InnerPacket;
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, send_due_bursts};
+
+/// Frees the buffers that this thread keeps for its sessions. Call it every few seconds.
+pub fn release_spare_send_buffers() {
+    crate::flow::send_buffer::release_spare_blocks();
+    crate::quic::segmented_packet::release_spare_packets();
+}
 
 impl Session {
+    /// See [`FlowTable::write_stream_from`](crate::FlowTable::write_stream_from). Video and bulk of
+    /// an active session need no turn.
+    pub fn write_stream_from(
+        &mut self,
+        now: Timestamp,
+        flow: FlowId,
+        source: &mut dyn Read,
+        max_length: usize,
+    ) -> io::Result<usize> {
+        self.flows.advanced_at = now;
+        self.needs_send = true;
+        self.needs_turn |= self.is_idle(now) || self.flows.get_class(flow) < Some(Class::Video);
+        self.flows.write_stream_from(flow, source, max_length)
+    }
+
+    /// Discards the segments that wait for a pacer, because a policy has denied some of their flows.
+    /// The other flows send those bytes again.
+    pub fn withdraw_sealed_packets(&mut self) {
+        self.subflows.withdraw_sealed_packets(&mut self.flows);
+        self.needs_send = true;
+    }
+
+    /// Applies the new limits of the pacer of `path` to all that waits for it.
+    pub(super) fn reschedule_path(&mut self, path: usize) {
+        self.paths[path].reschedule_backlog(path, &mut self.subflows.timers);
+        // Another path may now take the flows' unsent bytes.
+        self.needs_send |= self.has_elastic_backlog(path);
+    }
+
     /// Whether payments, voice or control messages wait to be sent.
     pub fn has_urgent_data(&self) -> bool {
         let has_data = |class: Class| {
@@ -24,10 +61,28 @@ impl Session {
     /// When to call [`send_packets`](Self::send_packets), at the latest, if the only input since the
     /// previous call was packets, signals and confirmations of delivery. That call's result still applies.
     pub fn get_send_time(&self) -> Timestamp {
+        self.get_scheduler_time().min(self.subflows.timers.get_burst_time())
+    }
+
+    fn get_scheduler_time(&self) -> Timestamp {
         if self.needs_send || self.flows.control.send.get_unsent_length() > 0 {
             return Timestamp::ZERO;
         }
-        self.subflows.idle_until.into_iter().fold(Timestamp::MAX, Timestamp::min)
+        self.subflows.timers.get_scheduler_time()
+    }
+
+    /// A cheap substitute for [`send_packets`](Self::send_packets) while only the segments of sealed
+    /// packets are due. It causes no event. After `None`, call that method.
+    pub fn send_segments(
+        &mut self,
+        now: Timestamp,
+        mut emit: impl FnMut(InnerPacket<'_>),
+    ) -> Option<Timestamp> {
+        let scheduler_at = self.get_scheduler_time();
+        let is_complete = !self.needs_turn
+            && now < scheduler_at
+            && send_due_bursts(now, &mut self.paths, &mut self.subflows, &mut emit);
+        is_complete.then(|| scheduler_at.min(self.subflows.timers.get_burst_time()))
     }
 
     /// Passes the packets that may leave to `emit`, and returns when to call again. `buffer` is

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use nestgate_wire::{MAX_PATHS, Timestamp};
+use nestgate_wire::{Class, MAX_PATHS, Timestamp};
 
 use super::Session;
 use crate::message::DatagramHeader;
+use crate::quic::subflow_set::SubflowIndex;
 
 /// A load ends this long after the last call or request for it, so none outlives its test.
 const MAX_DURATION: Duration = Duration::from_secs(2);
@@ -15,7 +16,7 @@ impl Session {
     pub fn set_test_load(&mut self, now: Timestamp, path: usize, duration: Duration) {
         if path < MAX_PATHS {
             self.paths[path].test_load_until = now + duration.min(MAX_DURATION);
-            self.subflows.idle_until[path] = Timestamp::ZERO;
+            self.subflows.timers.wake_subflow(SubflowIndex::new(path, Class::Bulk));
         }
     }
 

@@ -110,7 +110,7 @@ impl Bottleneck {
                 {
                     sender.receive_report(now, self.base_rtt, self.return_delay);
                     sender.pacer.set_limits(now, sender.controller.get_send_limits(now));
-                    sender.pacer.has_backlog = true;
+                    sender.pacer.has_elastic_backlog = true;
                 }
                 sender.pacer.refill(now);
                 while sender.pacer.get_burst(PACKET_SIZE as usize) > 0 {

@@ -1,5 +1,7 @@
 //! The bytes that local applications write to a session's streams.
 
+use std::io::{self, Read};
+
 use super::FlowTable;
 use super::reopening::Reopening;
 use super::round_robin::schedule_flow;
@@ -8,24 +10,42 @@ use crate::message::ControlMessage;
 
 impl FlowTable {
     /// Appends bytes, at most the write capacity, to a stream.
-    pub fn write_stream(&mut self, id: FlowId, data: &[u8]) {
-        let id = self.release_opening(id);
-        let Some(flow) = self.flows.get_mut(&id).filter(|flow| !flow.stream.is_send_finished)
-        else {
-            return;
-        };
-        if flow.window.credit > 0 || flow.stream.send.get_withheld_length() > 0 {
-            flow.window.credit = flow.window.credit.saturating_sub(data.len());
-            flow.stream.send.append_withheld(data);
-        } else {
-            flow.stream.send.append(data);
+    pub fn write_stream(&mut self, id: FlowId, mut data: &[u8]) {
+        let length = data.len();
+        // The only error is a closed stream.
+        _ = self.write_stream_from(id, &mut data, length);
+    }
+
+    /// Reads at most `max_length` bytes, which must not exceed the write capacity, from `source` straight into
+    /// a stream's buffer. Returns the result of that one vectored read, or `WouldBlock` if the stream
+    /// is closed.
+    pub fn write_stream_from(
+        &mut self,
+        id: FlowId,
+        source: &mut dyn Read,
+        max_length: usize,
+    ) -> io::Result<usize> {
+        let flow = self.flows.get_mut(&id).filter(|flow| !flow.stream.is_send_finished);
+        let flow = flow.ok_or(io::ErrorKind::WouldBlock)?;
+        let is_withheld = flow.window.credit > 0 || flow.stream.send.get_withheld_length() > 0;
+        let length = flow.stream.send.read_withheld(source, max_length)?;
+        if length == 0 {
+            return Ok(0);
         }
-        self.counters[flow.profile.class as usize].stream_bytes_accepted += data.len() as u64;
-        if !self.coalescer.defer_write(id, flow, data.len()) {
+        flow.window.credit = flow.window.credit.saturating_sub(length);
+        if !is_withheld {
+            flow.stream.send.release_withheld(length);
+        }
+        self.counters[flow.profile.class as usize].stream_bytes_accepted += length as u64;
+        let id = self.release_opening(id);
+        if let Some(flow) = self.flows.get_mut(&id)
+            && !self.coalescer.defer_write(id, flow, length)
+        {
             schedule_flow(&mut self.schedules, id, flow);
         }
-        self.expect_burst(id, data.len());
-        self.add_buffered_bytes(data.len());
+        self.expect_burst(id, length);
+        self.add_buffered_bytes(length);
+        Ok(length)
     }
 
     /// Makes the next byte urgent. The stream sends no further bytes until the peer knows that.
