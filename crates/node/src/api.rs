@@ -71,6 +71,12 @@ pub trait Gateway: Any {
         None
     }
 
+    /// Whether the last source port that has worked must stay open, however often the port changes.
+    /// Hubs take a connector's closed port for its exit.
+    fn needs_previous_port(&self) -> bool {
+        false
+    }
+
     /// The addresses of the authenticated paths that use TCP. The driver closes other connections.
     fn list_tcp_addresses(&self) -> Vec<PathAddress> {
         Vec::new()

@@ -6,6 +6,7 @@ mod legs;
 mod ownership;
 mod pool;
 mod pool_control;
+mod rebinding;
 mod reporter;
 mod role;
 mod transit;
@@ -25,7 +26,7 @@ use self::downlink::{Downlink, LegReceiver, replay_signals};
 use self::legs::{Leg, LegTable};
 use self::ownership::Ownership;
 use crate::bare_probe::encode_probe;
-use crate::dialer::LocalIdentity;
+use crate::dialer::{LocalIdentity, PortSchedule};
 use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, relay_packet};
 use crate::message::{Bottleneck, Message, ShopProfile};
 use crate::overload::WorkerDelay;
@@ -48,6 +49,7 @@ pub struct Connector {
     policy: PolicyAgent,
     download: PolicyDownload,
     hubs: LegTable,
+    source_port: PortSchedule,
     /// Present if the driver intercepts packets.
     ownership: Option<Ownership>,
     sessions: SessionTable<Downlink>,
@@ -81,6 +83,7 @@ impl Connector {
                 udp_blocked_sockets: Default::default(),
             },
             hubs: LegTable::default(),
+            source_port: PortSchedule::default(),
             ownership: None,
             read_at: now,
             maintenance_at: now,
@@ -256,6 +259,7 @@ impl Connector {
             leg.dialer.request_lookups(now, &mut self.sessions.events);
         }
         self.hubs.mark_unused_legs(self.sessions.peers.iter().filter_map(|(_, it)| it.state.leg));
+        self.update_source_port(now);
         self.maintain_pool(now);
         self.maintain_ownership(now);
         self.report_voice(now);
@@ -390,6 +394,14 @@ impl Gateway for Connector {
 
     fn poll_early_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
         self.poll_pool_transmit(now, buffer).or_else(|| self.hubs.poll_urgent_transmit(now, buffer))
+    }
+
+    fn poll_rebind(&mut self) -> Option<usize> {
+        self.source_port.poll_change().then_some(0)
+    }
+
+    fn needs_previous_port(&self) -> bool {
+        self.source_port.is_port_unconfirmed()
     }
 
     fn poll_timeout(&self) -> Timestamp {

@@ -3,6 +3,7 @@
 mod fallback;
 mod key_usage;
 mod names;
+mod source_port;
 mod tcp_fallback;
 
 use std::net::SocketAddr;
@@ -21,6 +22,7 @@ use rand::rngs::StdRng;
 use self::fallback::Fallback;
 use self::key_usage::KeyUsage;
 use self::names::AddressList;
+pub(crate) use self::source_port::PortSchedule;
 use self::tcp_fallback::TcpFallback;
 use crate::{ReceivedPacket, Transmit};
 

@@ -62,6 +62,8 @@ pub(crate) struct TunnelSockets {
     receiver: Receiver,
     /// The messages that have found a queue full.
     drop_count: u64,
+    /// The latest [`Gateway::needs_previous_port`].
+    keeps_previous_port: bool,
     buffer: Vec<u8>,
     /// Batches in `buffer`, with their offsets.
     queue: Vec<(usize, Transmit)>,
@@ -102,6 +104,7 @@ impl TunnelSockets {
             tls: TlsChannels::default(),
             receiver: Receiver { local_addresses: LocalAddresses::default(), wall_clock },
             drop_count: 0,
+            keeps_previous_port: false,
             buffer: Vec::new(),
             queue: Vec::new(),
         })
@@ -191,15 +194,14 @@ impl TunnelSockets {
 
     /// Sends everything that `gateway` has scheduled. A packet that the kernel refuses is lost.
     pub(crate) fn transmit(&mut self, gateway: &mut impl Gateway, registry: &Registry) {
+        self.keeps_previous_port = gateway.needs_previous_port();
         while let Some(index) = gateway.poll_rebind() {
             self.tls.close_silent_connections(index);
             for endpoint in &mut self.endpoints[index * 2..][..2] {
-                if endpoint.get_send_socket().is_some() {
+                if self.keeps_previous_port {
+                    endpoint.close();
+                } else if endpoint.get_send_socket().is_some() {
                     endpoint.queues.iter_mut().for_each(ReceiveQueue::retire_socket);
-                    tracing::debug!(
-                        socket = endpoint.binding.name,
-                        "no hub answers; changed the source port"
-                    );
                 }
             }
         }
@@ -224,7 +226,10 @@ impl TunnelSockets {
     /// Allows failed endpoints to open again, and closes those whose interface was replaced.
     pub(crate) fn check_interfaces(&mut self) {
         for endpoint in &mut self.endpoints {
-            endpoint.queues.iter_mut().for_each(ReceiveQueue::close_expired_socket);
+            endpoint
+                .queues
+                .iter_mut()
+                .for_each(|it| it.update_retired_socket(self.keeps_previous_port));
             if std::mem::take(&mut endpoint.has_failed)
                 && endpoint.binding.get_interface_index() != endpoint.interface_index
             {

@@ -17,6 +17,7 @@ mod pause;
 mod queue;
 mod receiver;
 mod replay;
+mod segmentation;
 mod selector;
 mod tunnel;
 

@@ -23,6 +23,7 @@ use crate::pause::ArrivalFilter;
 use crate::queue::{ClassQueues, FrameClass};
 use crate::receiver::FeedbackCollector;
 use crate::replay::{ReplayWindow, expand_counter};
+use crate::segmentation::SegmentationMonitor;
 
 /// A path counts as carrying real-time traffic for this long after such a packet. A silent call
 /// sends one every 400 ms.
@@ -83,6 +84,7 @@ pub struct Path {
     estimator: Estimator,
     liveness: Liveness,
     mtu: MtuSearch,
+    segmentation: SegmentationMonitor,
     queues: ClassQueues,
     /// When the queued frames of each priority must leave.
     send_at: [Timestamp; 2],
@@ -128,6 +130,7 @@ impl Path {
             estimator: Estimator::default(),
             liveness: Liveness::new(now),
             mtu: MtuSearch::new(address.get_max_payload()),
+            segmentation: SegmentationMonitor::default(),
             queues: ClassQueues::new(kind),
             send_at: [Timestamp::MAX; 2],
             check_at: Timestamp::ZERO,
@@ -478,6 +481,18 @@ impl Path {
         // The count then stays constant until as many have really arrived.
         let previous_count =
             std::mem::replace(&mut self.reported_packet_count, feedback.packet_count);
+        let received_count = feedback.packet_count.wrapping_sub(previous_count).into();
+        if self.segmentation.handle_report(
+            now,
+            sequence,
+            sequence - previous_sequence,
+            received_count,
+        ) {
+            tracing::warn!(
+                peer = %self.address.remote, path = self.index,
+                "batches of UDP segmentation offload are dropped on the way; sending packets singly"
+            );
+        }
         if previous_sequence <= self.outage_sequence {
             self.estimator.clear_loss();
             if self.is_up() {
@@ -617,6 +632,7 @@ impl Path {
             TunnelKind::Uplinks => MAX_UPLINK_PADDING,
             TunnelKind::Backbone | TunnelKind::Pool => usize::MAX,
         };
+        let max_padding = self.segmentation.can_batch().then_some(max_padding);
         let plan = self.queues.plan_batch(priority, self.get_frame_capacity(), max_padding);
         let segment_size = plan.longest + DATA_OVERHEAD;
         if self.is_eliciting || priority == Priority::Elastic {
@@ -639,6 +655,7 @@ impl Path {
                 queues.pop_packet(priority, length, buffer)
             });
         }
+        self.segmentation.record_batch(self.sent_sequence, lengths.len());
         self.is_eliciting &= self.queues.has_frames(Priority::Urgent);
         segment_size
     }

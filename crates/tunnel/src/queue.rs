@@ -143,12 +143,12 @@ impl ClassQueues {
     }
 
     /// Plans the next packets of `priority` that can be sent as equal segments, with at most `max_padding` bytes
-    /// of padding each.
+    /// of padding each. Without `max_padding`, the plan has one packet.
     pub(crate) fn plan_batch(
         &self,
         priority: Priority,
         capacity: usize,
-        max_padding: usize,
+        max_padding: Option<usize>,
     ) -> BatchPlan {
         let mut frames = self.queues[get_class_range(priority)]
             .iter()
@@ -164,7 +164,9 @@ impl ClassQueues {
             while let Some(next) = frames.next_if(|next| length + next <= capacity) {
                 length += next;
             }
-            if plan.longest.max(length).saturating_sub(shortest) > max_padding {
+            if plan.packet_count > 0
+                && Some(plan.longest.max(length).saturating_sub(shortest)) > max_padding
+            {
                 break;
             }
             plan.lengths[plan.packet_count] = length;
@@ -235,7 +237,7 @@ mod tests {
             queues.push(FrameClass::for_relay(header), &frame, 1410).unwrap();
         }
         queues.push(FrameClass::Urgent, &Frame::Ping, 1410).unwrap();
-        let plan_batch = |priority| queues.plan_batch(priority, 1410, usize::MAX);
+        let plan_batch = |priority| queues.plan_batch(priority, 1410, Some(usize::MAX));
         assert_eq!(plan_batch(Priority::Elastic).get_lengths(), [1407, 47, 1407, 37]);
         assert_eq!(plan_batch(Priority::Urgent).get_lengths(), [1]);
     }

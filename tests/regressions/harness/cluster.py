@@ -7,6 +7,7 @@ lan-N - shop-N - net - connector-N - rt - app
 
 import atexit
 import base64
+import collections
 import contextlib
 import csv
 import hashlib
@@ -15,6 +16,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import tomllib
@@ -32,7 +34,13 @@ from harness.nodes import (
     start_process,
 )
 from harness.single_shop import SERVER_ADDRESS, edit_config
-from harness.sockets import exchange_voice, is_echoed, start_echo_server
+from harness.sockets import (
+    exchange_voice,
+    is_echoed,
+    open_socket,
+    start_echo_server,
+    start_socket_thread,
+)
 
 SHOP_NUMBERS, HUB_NUMBERS, CONNECTOR_NUMBERS = [], [], []
 # After an upgrade, only PROCESS_IDS has a gateway's current process.
@@ -313,6 +321,32 @@ def find_preferred_connector(shop):
     metrics = {number: get_published_metric(number, prefix) for number in CONNECTOR_NUMBERS}
     assert all(metrics.values()), f"set-up failed: the published metrics are {metrics}"
     return min(metrics, key=metrics.get)
+
+
+def start_transfers():
+    """Starts an endless bulk upload and download for each shop.
+
+    Returns a counter of the bytes that have arrived, by shop and by "up" or "down".
+    """
+
+    def write_forever(connection):
+        while True:
+            connection.sendall(bytes(1 << 16))
+
+    def read_forever(connection, key):
+        while data := connection.recv(1 << 18):
+            byte_counts[key] += len(data)
+
+    byte_counts, endpoint = collections.Counter(), (SERVER_ADDRESS, 9100)
+    with open_socket("app", socket.SOCK_STREAM, endpoint, timeout=10) as listener:
+        listener.listen()
+        for shop in SHOP_NUMBERS:
+            client = open_socket(f"lan-{shop}", socket.SOCK_STREAM)
+            client.connect(endpoint)
+            for connection, direction in (listener.accept()[0], "up"), (client, "down"):
+                start_socket_thread(read_forever, connection, (shop, direction))
+                start_socket_thread(write_forever, connection)
+    return byte_counts
 
 
 def start_call(shop, end_time):

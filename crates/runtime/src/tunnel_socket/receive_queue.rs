@@ -78,7 +78,11 @@ impl ReceiveQueue {
         self.retired = socket.map(|socket| (socket, get_time() + RETIRED_SOCKET_LIFETIME));
     }
 
-    pub(super) fn close_expired_socket(&mut self) {
+    /// Closes the previous port once it has expired. `is_needed` restarts its lifetime.
+    pub(super) fn update_retired_socket(&mut self, is_needed: bool) {
+        if let Some((_, expires_at)) = self.retired.as_mut().filter(|_| is_needed) {
+            *expires_at = get_time() + RETIRED_SOCKET_LIFETIME;
+        }
         self.retired.take_if(|(_, expires_at)| get_time() >= *expires_at);
     }
 
