@@ -107,3 +107,42 @@ The authorities' keys are never written, so the old one cannot sign the new one,
 distrust the old. Each is a command on the host, because the old peer authority is only on the members. The steps refuse a wrong order on one
 host; they cannot see the other hosts. Gateways compare the files' modification times at each request, which spares three restarts of every hub.
 `ureq` panics on a key that does not match its certificate, as between two copies, so that is checked first.
+
+## Command times at `a86962d9`
+
+The times below are of 18 samples from six runs, with 4,200 shops connected to 12 hub processes and three etcd 3.4.23
+members, all on the loopback interface of one idle 32-core AMD EPYC machine, in a development build. The shops are idle
+state machines in one process, with one uplink each. A run uses about nine cores.
+
+```sh
+cargo test --test operator fleet -- --ignored --nocapture
+```
+
+| command | median, s | range, s | 10,000 shops, s |
+| --- | --- | --- | --- |
+| `status --fleet` | 0.15 | 0.12 to 0.18 | 0.32 (0.27 to 0.34) |
+| a scrape of all 12 hubs, one after another | 0.13 | 0.10 to 0.15 | 0.56 (0.55 to 0.58) |
+| `policy push` | 0.16 | 0.13 to 0.18 | 0.18 (0.16 to 0.19) |
+| `policy status --wait` after that, until every shop has acknowledged | 0.91 | 0.56 to 1.04 | 2.07 (1.97 to 2.30) |
+| `policy push --percent 5 --hold` | 0.19 | 0.17 to 0.22 | 0.28 (0.24 to 0.29) |
+| `policy push --percent 5 --watch 0s`: stage, check after 1 s, promote | 1.31 | 1.27 to 1.36 | 3.61 (2.65 to 3.63) |
+| `shops import`, every row changed | 0.22 | 0.17 to 0.25 | 0.34 (0.30 to 0.35) |
+| `shops revoke`, until no hub has the shop's tunnel (6 samples) | 0.30 | 0.26 to 0.30 | 0.51 (one sample) |
+
+The last column has the median and range of three samples from one run of a release build. Four threads run all its
+shops, so each verifies 2,500 copies of a policy in turn.
+
+### Enrolling 10,000 shops
+
+These figures are from three runs of the test `fleet_enrollment`, which the same command includes. The hubs, a
+connector, the etcd members and eight enrolling devices at a time share three cores of a busy machine, and use all of
+them. The enrolled shops do not connect.
+
+| figure | median | range |
+| --- | --- | --- |
+| enrollments a second over a whole run | 72 | 69 to 92 |
+| the same in its slowest 500 | 49 | 44 to 65 |
+| the first `policy push` afterwards, which signs all enrollments into the inventory | 1.55 s | 1.37 to 1.99 |
+| the next push | 0.25 s | 0.23 to 0.33 |
+| `status --fleet` before that first push | 0.81 s | 0.60 to 1.14 |
+| the same after it | 0.21 s | 0.16 to 0.21 |

@@ -13,16 +13,10 @@ from harness.lost_quorum import stop_member
 from harness.repeated_restore import (
     EXPECTED_STATE,
     MEMBERS,
-    read_states,
+    restart_exited_members,
     restore_twice,
     start_and_wait,
 )
-
-
-def restart_exited_members():
-    start_and_wait([it for it, process in MEMBERS.items() if process.poll() is not None], 20)
-    return read_states()
-
 
 restore_twice(is_same_backup=True)
 if not IS_CONTROL:

@@ -2,6 +2,7 @@
 
 Trigger: as in runbook-3, but the former leader is down again when the third member returns.
 Expected: within 40 s that member serves the revocation and the last version, or no longer answers.
+The other running member serves both meanwhile. Once the former leader is back, all three do.
 Failure: it votes with a conflicting log, and serves the revoked shop while the other is down.
 CONTROL=1 leaves the former leader running.
 """
@@ -69,8 +70,28 @@ for _ in range(3):
     retry_setup("policy push policy.toml")
 if not IS_CONTROL:
     stop_member(members[lagging])
-start_process("host", BINARY, "store", "run", f"d/etcd/member-{returning}")
+members[returning] = start_process("host", BINARY, "store", "run", f"d/etcd/member-{returning}")
 expected = 4, "revoked"
-wait_until(lambda: read_member(returning) == expected, 40)
-state = read_member(returning)
-report_verdict(state in (None, expected), f"expected {expected}; the member serves {state}")
+states = set()
+
+
+def is_expected_state_served():
+    states.add(read_member(returning))
+    return expected in states
+
+
+def restart_and_read_members():
+    for number in lagging, returning:
+        if members[number].poll() is not None:
+            members[number] = start_member(number)
+    return list(map(read_member, PORTS))
+
+
+wait_until(is_expected_state_served, 40)
+other_state = read_member(rolled_back)
+is_recovered = wait_until(lambda: restart_and_read_members() == [expected] * 3, 60) is not None
+report_verdict(
+    states <= {None, expected} and other_state == expected and is_recovered,
+    f"expected {expected}; the member has served {states}, and the other one {other_state}; "
+    f"all three recover: {is_recovered}",
+)

@@ -51,3 +51,9 @@ def restore_twice(is_same_backup):
 
 def read_states():
     return list(map(read_member, PORTS))
+
+
+def restart_exited_members():
+    """Returns what each member serves afterwards."""
+    start_and_wait([it for it, process in MEMBERS.items() if process.poll() is not None], 20)
+    return read_states()

@@ -87,15 +87,6 @@ impl EtcdBackend {
         self.call_method_within(method, request, timeout)
     }
 
-    /// Returns the first endpoint's local member list and Raft term, in one attempt. It sends no
-    /// token, because a login needs a quorum.
-    pub(super) fn read_local_membership(&self) -> anyhow::Result<Value> {
-        let endpoint = self.endpoints.first().context("`endpoints` is empty")?;
-        let (method, timeout) = ("cluster/member/list", RESPONSE_TIMEOUT);
-        let mut body = self.post_request(endpoint, method, &json!({}), "", timeout, timeout)?;
-        Ok(serde_json::from_slice(&body.read_to_vec()?)?)
-    }
-
     /// Commits an entry in Raft's log that changes nothing, and that even a full store accepts.
     pub(super) fn commit_barrier(&self) -> anyhow::Result<()> {
         self.delete(BARRIER_KEY)

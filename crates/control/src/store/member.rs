@@ -39,6 +39,8 @@ const LOG_BYTES: u64 = 128_000_000;
 
 /// The directory of the credentials of hubs and connectors, and the subject of their certificate.
 const GATEWAY_NAME: &str = "gateway";
+/// Precedes a member's number in the name of its directory, and in the subject of its certificate.
+const MEMBER_NAME_PREFIX: &str = "member-";
 
 /// A member drops its Raft log from memory after this many writes, except for the last 5,000
 /// entries. The default of etcd 3.4 and 3.5 is 100,000.
@@ -194,8 +196,8 @@ impl EtcdMember {
 
     fn build_command(&self, version: EtcdVersion, state: &str, initial_cluster: &str) -> Command {
         let client_url = format!("https://{}", self.addresses[self.index]);
-        let client = build_client_config(&self.directory, [].iter());
-        let peer = self.find_peer_credentials().unwrap_or_else(|| client.clone());
+        let peer = (self.find_peer_credentials())
+            .unwrap_or_else(|| build_client_config(&self.directory, [].iter()));
         let mut command = Command::new("etcd");
         self.add_identity_arguments(&mut command, initial_cluster);
         command
@@ -212,21 +214,12 @@ impl EtcdMember {
             .arg("--bcrypt-cost=4")
             .arg(format!("--snapshot-count={SNAPSHOT_COUNT}"))
             .args(["--pre-vote", "--logger=zap", "--log-level=warn"])
-            .arg(format!("--max-request-bytes={MAX_REQUEST_BYTES}"));
-        let mut tls_ports = vec![("--peer-", peer)];
-        if version.needs_request_filter() {
-            command.current_dir(self.get_socket_directory());
-            command.arg(format!("--listen-client-urls=unix://{}", filter::SOCKET_NAME));
-        } else {
-            command.args(["--listen-client-urls", &client_url]);
-            tls_ports.push(("--", client));
-        }
-        for (prefix, credentials) in tls_ports {
-            command.arg(format!("{prefix}client-cert-auth"));
-            command.arg(format!("{prefix}trusted-ca-file")).arg(&credentials.ca_file);
-            command.arg(format!("{prefix}cert-file")).arg(&credentials.certificate_file);
-            command.arg(format!("{prefix}key-file")).arg(&credentials.key_file);
-        }
+            .arg(format!("--max-request-bytes={MAX_REQUEST_BYTES}"))
+            .arg(format!("--listen-client-urls=unix://{}", filter::SOCKET_NAME))
+            .current_dir(self.get_socket_directory());
+        command.args(["--peer-client-cert-auth", "--peer-trusted-ca-file"]).arg(peer.ca_file);
+        command.arg("--peer-cert-file").arg(peer.certificate_file);
+        command.arg("--peer-key-file").arg(peer.key_file);
         command
     }
 
@@ -331,7 +324,7 @@ fn get_free_bytes(directory: &Path) -> anyhow::Result<u64> {
 }
 
 fn get_member_name(index: usize) -> String {
-    format!("member-{}", index + 1)
+    format!("{MEMBER_NAME_PREFIX}{}", index + 1)
 }
 
 fn format_peer_url(address: SocketAddr) -> String {

@@ -1,11 +1,8 @@
 //! `nestgate store`.
 
-use std::os::unix::process::parent_id;
 use std::path::PathBuf;
 use std::process;
-use std::time::Duration;
 
-use anyhow::Context;
 use nestgate_control::config::{ConfigFile, OperatorConfig, StoreConfig};
 use nestgate_control::store::{
     EtcdMember, RenewalStep, StartOptions, install_etcd_credentials, renew_etcd_credentials,
@@ -13,9 +10,6 @@ use nestgate_control::store::{
 
 use super::OperatorArguments;
 use crate::output::print_line;
-
-/// The pause between attempts to promote a learner.
-const PROMOTION_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -32,9 +26,6 @@ pub(crate) enum Command {
         #[arg(long)]
         trust_disk: bool,
     },
-    /// Let the member that runs as the parent process vote once it has caught up.
-    #[command(hide = true)]
-    Promote { member: PathBuf, parent_pid: u32 },
     /// Serve the client port of the member that runs as the parent process.
     #[command(hide = true)]
     Filter { member: PathBuf },
@@ -75,30 +66,11 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
             let member = EtcdMember::load(&directory)?;
             let options = StartOptions { is_new_cluster: new_cluster, is_disk_trusted: trust_disk };
             let launch = member.prepare_start(options)?;
-            let program = std::env::current_exe()?;
-            let [mut promoter, filter] = ["promote", "filter"].map(|name| {
-                let mut command = process::Command::new(&program);
-                command.args(["store", name]).arg(&directory);
-                command
-            });
-            promoter
-                .arg(process::id().to_string())
-                .spawn()
-                .context("cannot start the promotion")?;
+            let mut filter = process::Command::new(std::env::current_exe()?);
+            filter.args(["store", "filter"]).arg(&directory);
             launch.execute_etcd(filter)
         }
         Command::Filter { member } => EtcdMember::load(&member)?.run_filter(),
-        Command::Promote { member, parent_pid } => {
-            let member = EtcdMember::load(&member)?;
-            let mut stalled_since = None;
-            while parent_id() == parent_pid
-                && let Err(error) = member.promote(parent_pid, &mut stalled_since)
-            {
-                tracing::debug!("cannot promote the member yet: {error:#}");
-                std::thread::sleep(PROMOTION_RETRY_DELAY);
-            }
-            Ok(())
-        }
         Command::Backup { member, snapshot } => {
             EtcdMember::load(&member)?.save_backup(&snapshot)?;
             print_line(format_args!("saved {}", snapshot.display()))

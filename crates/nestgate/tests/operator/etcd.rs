@@ -425,10 +425,7 @@ fn member_exits_with_its_request_filter() {
         fs::read_to_string(format!("/proc/{child}/cmdline"))
             .is_ok_and(|it| it.contains("\0filter\0"))
     };
-    let filter = children.split_whitespace().find(is_filter);
-    assert_eq!(filter.is_some(), fixture.get_path("etcd/member-1/data/socket").exists());
-    // A corrected release of etcd has none.
-    let Some(filter) = filter else { return };
+    let filter = children.split_whitespace().find(is_filter).unwrap();
     kill(Pid::from_raw(filter.parse().unwrap()), Signal::SIGKILL).unwrap();
     wait_until("etcd exits", || members[0].0.try_wait().unwrap().is_some());
     members[0] = start_member(&fixture, 1);

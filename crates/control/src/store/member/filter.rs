@@ -1,8 +1,9 @@
-//! Serves a member's client port in place of an etcd that checks no permission inside a nested
-//! transaction. That etcd listens only on a Unix socket in its private directory.
+//! Serves a member's client port. etcd listens only on a Unix socket in its private directory.
 //!
-//! The connections of the operator and of the members are relayed unchanged. Those with the gateways'
-//! certificate carry only the requests that [`request`] accepts, whose permissions etcd does check.
+//! etcd answers as soon as it has a quorum, even if its data has diverged. So only the members'
+//! certificates are admitted until [`RequestFilter::admit_clients`]. From then on the operator's
+//! connections are relayed unchanged too. Those with the gateways' certificate carry only the requests
+//! that [`request`] accepts, as some releases of etcd check no permission inside a nested transaction.
 
 mod request;
 
@@ -13,6 +14,7 @@ use std::net::{IpAddr, Shutdown, TcpListener, TcpStream};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -25,8 +27,8 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{RootCertStore, ServerConfig, ServerConnection};
 use socket2::{SockRef, TcpKeepalive};
 
-use self::request::RequestReader;
-use super::GATEWAY_NAME;
+use self::request::{Refusal, RequestReader};
+use super::{GATEWAY_NAME, MEMBER_NAME_PREFIX};
 use crate::config::EtcdConfig;
 use crate::deadline_stream::DeadlineStream;
 use crate::tcp_fallback::create_provider;
@@ -50,6 +52,7 @@ pub(super) struct RequestFilter {
     /// A socket's path has at most 107 bytes, so the directory is named by this descriptor.
     socket_directory: File,
     connection_counts: Mutex<HashMap<IpAddr, usize>>,
+    admits_clients: AtomicBool,
 }
 
 /// Closes the client port on drop.
@@ -62,7 +65,10 @@ impl Drop for FilterThread {
 }
 
 impl RequestFilter {
-    pub(super) fn new(credentials: &EtcdConfig, socket_directory: &Path) -> anyhow::Result<Self> {
+    pub(super) fn new(
+        credentials: &EtcdConfig,
+        socket_directory: &Path,
+    ) -> anyhow::Result<Arc<Self>> {
         let read_certificates = |path: &Path| {
             let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
             certificates.with_context(|| format!("cannot read {}", path.display()))
@@ -81,19 +87,29 @@ impl RequestFilter {
         tls.alpn_protocols = vec![b"http/1.1".into(), b"h2".into()];
         let socket_directory = File::open(socket_directory)
             .with_context(|| format!("cannot open {}", socket_directory.display()))?;
-        Ok(Self { tls: Arc::new(tls), socket_directory, connection_counts: Mutex::default() })
+        let (connection_counts, admits_clients) = Default::default();
+        Ok(Arc::new(Self {
+            tls: Arc::new(tls),
+            socket_directory,
+            connection_counts,
+            admits_clients,
+        }))
+    }
+
+    /// Also serves the later connections of the operator and the gateways.
+    pub(super) fn admit_clients(&self) {
+        self.admits_clients.store(true, Ordering::Relaxed);
     }
 
     /// Serves `listener` on a new thread.
-    pub(super) fn start_thread(self, listener: TcpListener) -> io::Result<FilterThread> {
+    pub(super) fn start_thread(self: Arc<Self>, listener: TcpListener) -> io::Result<FilterThread> {
         let handle = FilterThread(listener.try_clone()?);
         std::thread::Builder::new().spawn(move || self.serve_clients(&listener))?;
         Ok(handle)
     }
 
     /// Returns once `listener` is shut down.
-    pub(super) fn serve_clients(self, listener: &TcpListener) {
-        let filter = Arc::new(self);
+    pub(super) fn serve_clients(self: &Arc<Self>, listener: &TcpListener) {
         loop {
             let (stream, address) = match listener.accept() {
                 Ok(connection) => connection,
@@ -103,7 +119,7 @@ impl RequestFilter {
                     continue;
                 }
             };
-            let Some(permit) = ConnectionPermit::acquire(&filter, address.ip()) else { continue };
+            let Some(permit) = ConnectionPermit::acquire(self, address.ip()) else { continue };
             _ = std::thread::Builder::new().spawn(move || {
                 if let Err(error) = permit.get_filter().serve_connection(stream) {
                     tracing::debug!(%address, %error, "a client's connection has ended");
@@ -125,16 +141,32 @@ impl RequestFilter {
         let etcd = UnixStream::connect(format!("/proc/self/fd/{directory}/{SOCKET_NAME}"))?;
         client.set_write_timeout(Some(STALL_TIMEOUT))?;
         etcd.set_write_timeout(Some(STALL_TIMEOUT))?;
-        let requests = is_gateway(&tls).then(RequestReader::default);
-        Relay { tls, client, etcd, requests }.relay_until_closed()
+        let access = self.determine_access(&tls);
+        Relay { tls, client, etcd, access }.relay_until_closed()
+    }
+
+    /// A deployment's authority signs only the certificates of `write_directories`.
+    fn determine_access(&self, tls: &ServerConnection) -> Access {
+        let certificate = tls.peer_certificates().and_then(<[_]>::first);
+        let certificate = certificate.and_then(|it| webpki::EndEntityCert::try_from(it).ok());
+        let subject = certificate.as_ref().map_or(GATEWAY_NAME.as_bytes(), |it| it.subject());
+        let prefix = MEMBER_NAME_PREFIX.as_bytes();
+        let is_member = subject.windows(prefix.len()).any(|it| it == prefix);
+        if !is_member && !self.admits_clients.load(Ordering::Relaxed) {
+            Access::Refused
+        } else if subject.ends_with(GATEWAY_NAME.as_bytes()) {
+            Access::Filtered(RequestReader::default())
+        } else {
+            Access::Unrestricted
+        }
     }
 }
 
-/// A deployment's authority signs only the certificates of `write_directories`.
-fn is_gateway(tls: &ServerConnection) -> bool {
-    let certificate = tls.peer_certificates().and_then(<[_]>::first);
-    let certificate = certificate.and_then(|it| webpki::EndEntityCert::try_from(it).ok());
-    certificate.is_none_or(|it| it.subject().ends_with(GATEWAY_NAME.as_bytes()))
+/// Which requests of a connection reach etcd.
+enum Access {
+    Unrestricted,
+    Filtered(RequestReader),
+    Refused,
 }
 
 /// Counts one connection against the limits.
@@ -169,8 +201,7 @@ struct Relay {
     tls: ServerConnection,
     client: TcpStream,
     etcd: UnixStream,
-    /// `None` if the client may send anything.
-    requests: Option<RequestReader>,
+    access: Access,
 }
 
 impl Relay {
@@ -207,11 +238,12 @@ impl Relay {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(true),
                 result => &buffer[..result?],
             };
-            let Some(requests) = &mut self.requests else {
-                self.etcd.write_all(bytes)?;
-                continue;
+            let result = match &mut self.access {
+                Access::Unrestricted => Ok(bytes.to_vec()),
+                Access::Filtered(requests) => requests.take_input(bytes),
+                Access::Refused => Err(Refusal::UNVERIFIED_DATA),
             };
-            match requests.take_input(bytes) {
+            match result {
                 Ok(accepted) => self.etcd.write_all(&accepted)?,
                 Err(refusal) => {
                     return self.send_to_client(&refusal.build_response()).map(|()| false);

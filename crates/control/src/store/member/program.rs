@@ -32,11 +32,6 @@ impl EtcdVersion {
         Ok(version)
     }
 
-    /// Whether the release checks no permission inside a nested transaction (CVE-2026-33343).
-    pub(super) fn needs_request_filter(self) -> bool {
-        matches!(self.0, [3, 4, ..42] | [3, 5, ..28] | [3, 6, ..9])
-    }
-
     /// Whether a member of this version can join members that all have at least `other`.
     pub(super) fn can_join(self, other: Self) -> bool {
         self.0[..2] >= other.0[..2]

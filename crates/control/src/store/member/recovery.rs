@@ -36,9 +36,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long running members get to elect a leader: five of etcd's longest election timeouts.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
-/// Another member's learner is removed if its ports stay closed for the first time, which is far
-/// above etcd's start, or if it is not promoted within the second.
-const LEARNER_START_TIMEOUT: Duration = Duration::from_secs(5);
+/// Far above the time that etcd takes to start.
+const MEMBER_START_TIMEOUT: Duration = Duration::from_secs(5);
+/// Another member's learner is removed if it runs, and is not promoted within this time.
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a member gets to catch up with its own data while the others have a quorum.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -61,7 +61,6 @@ type LearnerWait = Option<(Value, Instant)>;
 
 impl EtcdMember {
     /// Blocks until this stopped member can start safely, and returns what runs it.
-    /// While it runs, [`promote`](Self::promote) must be called until it succeeds.
     pub fn prepare_start(&self, options: StartOptions) -> anyhow::Result<MemberLaunch> {
         let lock = acquire_lock_within(&self.directory, LOCK_TIMEOUT).context("the member runs")?;
         let address = self.addresses[self.index];
@@ -86,7 +85,20 @@ impl EtcdMember {
         };
         // etcd holds the lock until it exits.
         command.stdin(lock);
-        Ok(MemberLaunch { etcd: command, listener: self.bind_client_port(version)? })
+        Ok(MemberLaunch { etcd: command, listener: self.bind_client_port()? })
+    }
+
+    /// Blocks until this member, which runs as the process `etcd_pid`, may serve clients.
+    pub(super) fn wait_for_promotion(&self, etcd_pid: u32) {
+        let (mut stalled_since, mut last_message) = (None, String::new());
+        while let Err(error) = self.promote(etcd_pid, &mut stalled_since) {
+            let message = format!("{error:#}");
+            if message != last_message {
+                info!("the member serves no client yet: {message}");
+                last_message = message;
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
     }
 
     /// Makes this member a voter if it is a learner. It fails until the member has caught up.
@@ -95,11 +107,7 @@ impl EtcdMember {
     /// A member that has started without a quorum can have entries that the elected leader lacks, and
     /// then never catches up, or diverges. This removes it from the cluster, so that etcd exits and its
     /// next start rejoins. If a restart suffices, this only stops the process `etcd_pid`.
-    pub fn promote(
-        &self,
-        etcd_pid: u32,
-        stalled_since: &mut Option<Instant>,
-    ) -> anyhow::Result<()> {
+    fn promote(&self, etcd_pid: u32, stalled_since: &mut Option<Instant>) -> anyhow::Result<()> {
         let previous_stall = stalled_since.take();
         let peers = self.connect_to_peers()?;
         let members = list_members(&peers)?;
@@ -128,9 +136,35 @@ impl EtcdMember {
             self.leave_cluster(&peers, member)?;
             anyhow::bail!("its data differs from that of the other members");
         }
-        delete_directory(&self.get_previous_directory())?;
-        info!("the member votes");
-        Ok(())
+        self.remove_unrestored_members()?;
+        delete_directory(&self.get_previous_directory())
+    }
+
+    /// In a restored cluster, removes the voters that have not started since the restore.
+    ///
+    /// Such a member may have the data of an earlier restore of the same backup, and so the same
+    /// identifiers, with which it could win an election. Once it is removed, etcd refuses its
+    /// messages, also after a restart without a quorum, and it rejoins as a learner.
+    fn remove_unrestored_members(&self) -> anyhow::Result<()> {
+        let cluster = self.connect_to_member(self.addresses[self.index])?;
+        if !cluster.read_untrusted(POLICY_KEY)?.is_some_and(|entry| entry.is_restored) {
+            return Ok(());
+        }
+        // A restore clears the client URLs, and a member publishes its own when it first has a quorum.
+        let is_absent = |it: &Value| it["clientURLs"][0].is_null() && it["isLearner"] != true;
+        let deadline = Instant::now() + MEMBER_START_TIMEOUT;
+        while let Some(member) = list_members(&cluster)?.into_iter().find(is_absent) {
+            if Instant::now() >= deadline {
+                warn!(
+                    "removing {}, which has not started since the restore",
+                    member["peerURLs"][0]
+                );
+                cluster.call_method("cluster/member/remove", &json!({ "ID": member["ID"] }))?;
+            }
+            std::thread::sleep(RETRY_DELAY);
+        }
+        // Members store that a removal is committed only together with the next entry.
+        cluster.commit_barrier()
     }
 
     /// Removes the running `member`, unless the others need its vote for their quorum.
@@ -159,7 +193,11 @@ impl EtcdMember {
             warn!("the data on the disk differs from that of the other members");
             return Ok(false);
         }
-        ensure!(equal_count >= self.get_quorum_size(), "no majority of the members has this data");
+        ensure!(
+            equal_count >= self.get_quorum_size(),
+            "{equal_count} of {} members have its data, and {different_count} have other data",
+            self.addresses.len()
+        );
         Ok(true)
     }
 
@@ -191,9 +229,7 @@ impl EtcdMember {
         let file = tempfile::tempfile_in(&directory);
         file.and_then(|mut file| file.write_all(&[0]).and_then(|()| file.sync_all()))
             .with_context(|| format!("cannot write to {}", directory.display()))?;
-        if version.needs_request_filter() {
-            self.create_filter()?;
-        }
+        self.create_filter()?;
         // etcd parses every flag before it acts on `--version`.
         run_program(self.build_restart_command(version).arg("--version"))?;
         Ok(version)
@@ -219,8 +255,6 @@ impl EtcdMember {
         let mut learner_wait = None;
         let mut last_message = String::new();
         let mut is_data_usable = self.check_data(options).is_ok();
-        // It stays set if the member that has shown it stops.
-        let mut has_missed_restore = false;
         loop {
             let probes: Vec<_> = peer_addresses.iter().copied().map(probe_address).collect();
             let listening_count = probes.iter().filter(|probe| probe.is_listening()).count();
@@ -254,13 +288,7 @@ impl EtcdMember {
             } else if probes.iter().all(|probe| *probe == Probe::Unreachable) {
                 Err(anyhow::anyhow!("no other member's host is reachable"))
             } else {
-                has_missed_restore = has_missed_restore || self.detect_missed_restore(&probes);
-                let result = if has_missed_restore {
-                    Err(anyhow::anyhow!("the data seems to predate a restore of the cluster"))
-                } else {
-                    self.check_data(options)
-                };
-                result.map(|()| None).context("the other members have no quorum")
+                self.check_data(options).map(|()| None).context("the other members have no quorum")
             };
             match result.map_err(|error| format!("{error:#}")) {
                 Ok(initial_cluster) => return Ok(initial_cluster),
@@ -272,28 +300,6 @@ impl EtcdMember {
             }
             std::thread::sleep(RETRY_DELAY);
         }
-    }
-
-    /// Returns whether a running member shows that this member's data predates a restore.
-    /// `probes` has the order of `list_peer_addresses`.
-    fn detect_missed_restore(&self, probes: &[Probe]) -> bool {
-        let Some(term) = self.read_salvaged_term() else { return false };
-        let peers = self.list_peer_addresses().into_iter().zip(probes);
-        peers.filter(|(_, probe)| probe.is_listening()).any(|(address, _)| {
-            let response =
-                self.connect_to_member(address).and_then(|it| it.read_local_membership());
-            response.is_ok_and(|membership| self.is_term_from_other_cluster(term, &membership))
-        })
-    }
-
-    /// etcd answers clients only after it has had a quorum, and a member publishes its client URL
-    /// when it first joins one. If `membership` lacks that URL, its cluster has run without this
-    /// member since the restore, so this member has not reached a higher `term` in that cluster.
-    /// The exception is a peer that has been partitioned since before this member's first start.
-    fn is_term_from_other_cluster(&self, term: u64, membership: &Value) -> bool {
-        let own_entry = membership["members"].as_array().and_then(|it| self.find_own_entry(it));
-        own_entry.is_some_and(|entry| entry["clientURLs"][0].is_null())
-            && term > get_integer(&membership["header"]["raft_term"])
     }
 
     /// Makes the other members commit an entry without this one, and gives them what only its data has.
@@ -316,8 +322,7 @@ impl EtcdMember {
         let member = self.connect_to_member(self.addresses[self.index])?;
         let mut command = self.build_restart_command(version);
         command.stdin(lock.try_clone()?);
-        let start_filter = |listener| anyhow::Ok(self.create_filter()?.start_thread(listener)?);
-        let _filter = self.bind_client_port(version)?.map(start_filter).transpose()?;
+        let _filter = self.create_filter()?.start_thread(self.bind_client_port()?)?;
         let mut etcd = ChildProcess::spawn(command)?;
         let mut deadline = Instant::now() + CATCH_UP_TIMEOUT;
         while Instant::now() < deadline {
@@ -395,7 +400,7 @@ impl EtcdMember {
         let address = self.addresses.iter().find(|address| *url == format_peer_url(**address));
         let is_running =
             address.is_some_and(|it| probe_address(get_peer_address(*it)).is_listening());
-        let timeout = if is_running { LEARNER_TIMEOUT } else { LEARNER_START_TIMEOUT };
+        let timeout = if is_running { LEARNER_TIMEOUT } else { MEMBER_START_TIMEOUT };
         ensure!(started_at.elapsed() >= timeout, "another member is catching up");
         warn!("removing the learner {url}, which has not caught up in {timeout:?}");
         peers.call_method("cluster/member/remove", &json!({ "ID": learner["ID"] })).map(drop)

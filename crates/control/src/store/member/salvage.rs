@@ -62,12 +62,6 @@ impl EtcdMember {
         self.delete_salvaged_state().map(|()| has_diverged)
     }
 
-    /// Returns the Raft term that [`salvage_state`](Self::salvage_state) has saved, if any.
-    pub(super) fn read_salvaged_term(&self) -> Option<u64> {
-        let bytes = fs::read(self.get_salvage_path()).ok()?;
-        decode_record(split_record::<SalvagedState>(&bytes).ok()?.1).ok()
-    }
-
     pub(super) fn delete_salvaged_state(&self) -> anyhow::Result<()> {
         let path = self.get_salvage_path();
         match fs::remove_file(&path) {

@@ -45,6 +45,9 @@ struct FlatOperation {
 pub(super) struct Refusal(&'static str);
 
 impl Refusal {
+    pub(super) const UNVERIFIED_DATA: Self =
+        Self("this member serves no client until a majority of the members has the same data");
+
     /// An error in etcd's own format.
     pub(super) fn build_response(&self) -> Vec<u8> {
         let body = json!({ "message": format!("permission denied: {}", self.0) }).to_string();

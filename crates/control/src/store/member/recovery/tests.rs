@@ -93,20 +93,3 @@ fn member_that_refuses_tokens_is_stopped_and_stays() {
     let signal = std::os::unix::process::ExitStatusExt::signal(&etcd.wait().unwrap());
     assert_eq!((has_left, signal), (false, Some(Signal::SIGTERM as i32)));
 }
-
-#[test]
-fn only_a_higher_term_of_an_unpublished_member_is_from_another_cluster() {
-    let directory = tempfile::tempdir().unwrap();
-    let addresses = [2379, 2389, 2399].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-    let (members, _) = create_etcd_cluster(directory.path(), &addresses, [1; 32]).unwrap();
-    let check_term = |term, entry: &Value| {
-        let membership = json!({ "header": { "raft_term": "2" }, "members": [entry] });
-        members[0].is_term_from_other_cluster(term, &membership)
-    };
-    let mut entry = json!({ "peerURLs": [members[0].get_peer_url()] });
-    assert!(check_term(3, &entry));
-    assert!(!check_term(2, &entry));
-    assert!(!check_term(3, &json!({ "peerURLs": [members[1].get_peer_url()] })));
-    entry["clientURLs"] = json!(["https://127.0.0.1:2379"]);
-    assert!(!check_term(3, &entry));
-}
