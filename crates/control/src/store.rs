@@ -6,7 +6,7 @@
 //! | key | value | writer |
 //! | --- | --- | --- |
 //! | `state/policy` | the current signed policy | operator |
-//! | `state/inventory` | the name of the base inventory, the changes since, the signature, and when each shop last changed | operator |
+//! | `state/inventory` | the name of the base inventory, the changes since, the signature, and the commit's record | operator |
 //! | `inventory/GENERATION-NONCE` | a base inventory | operator |
 //! | `history/VERSION` | a superseded signed policy | operator |
 //! | `enrollments/EXPIRY-HASH` | a device's key, signed with its token | hubs |
@@ -14,11 +14,13 @@
 //! | `state/enrollment` | nothing; a write tells watchers about an enrollment | hubs |
 //! | `acknowledgements/HASH` | the versions that one hub or connector reports | that gateway |
 //! | `acknowledgements/newest-policy` | a signed policy that proves a rollback of the store | any client |
-//! | `acknowledgements/newest-inventory` | a signed inventory that the store has lost | any client |
+//! | `acknowledgements/newest-inventory` | signed inventories that the store has lost | any client |
 //! | `receipts/REVISION-NONCE` | in etcd, nothing; it shows that a recent commit took place | operator |
 
 mod acknowledgements;
 mod backend;
+mod chain;
+mod change_times;
 mod claim;
 mod client;
 mod directory;
@@ -29,12 +31,12 @@ mod import;
 mod inventory;
 mod inventory_copy;
 mod inventory_follower;
-mod inventory_merge;
 mod inventory_patch;
 mod member;
+mod member_state;
+mod merge;
 mod policies;
 mod rollback;
-mod salvage;
 mod signed_inventory;
 #[cfg(test)]
 mod tests;
@@ -53,6 +55,7 @@ use serde::de::DeserializeOwned;
 pub use self::acknowledgements::Acknowledgements;
 use self::acknowledgements::merge_acknowledgements;
 use self::backend::Backend;
+pub use self::change_times::Assignments;
 pub(crate) use self::claim::{Claim, TokenRefusal};
 pub use self::client::{StoreHandle, Waker, start_store_client};
 pub use self::disk::{load_previous_policy, load_stored_policy};
@@ -60,7 +63,6 @@ pub use self::import::{ImportSummary, ShopImport};
 pub use self::inventory::{EnrollmentToken, Identity, Inventory, InventoryShop};
 pub use self::inventory_copy::load_stored_inventory;
 pub(crate) use self::inventory_follower::InventoryView;
-pub use self::inventory_merge::Assignments;
 use self::inventory_patch::InventoryCache;
 pub(crate) use self::member::find_gateway_credentials;
 pub use self::member::{

@@ -118,15 +118,15 @@ impl Store {
         Ok(self.backend.compare_and_swap(&key, revision, &encode_record(claim)?)?.then_some(*claim))
     }
 
-    /// The claims in the store, unverified. They include those of the unused tokens in `inventory`.
-    pub(super) fn read_claims(&self, inventory: &Inventory) -> anyhow::Result<Vec<Claim>> {
-        if inventory.iter_unused_tokens().next().is_none() {
+    /// The claims in the store, unverified. They include those of `tokens`.
+    pub(super) fn read_claims(&self, tokens: &[EnrollmentToken]) -> anyhow::Result<Vec<Claim>> {
+        if tokens.is_empty() {
             return Ok(Vec::new());
         }
         // A hub can fill the prefix beyond the size of one response, which must not stop a gateway.
         let entries = self.backend.read_prefix(CLAIM_PREFIX).or_else(|_| {
-            let read_claim = |token| self.backend.read_untrusted(&build_key(&token)).transpose();
-            inventory.iter_unused_tokens().filter_map(read_claim).collect()
+            let read_claim = |token| self.backend.read_untrusted(&build_key(token)).transpose();
+            tokens.iter().filter_map(read_claim).collect()
         })?;
         Ok(entries.iter().filter_map(|entry| decode_record(&entry.value).ok()).collect())
     }
@@ -155,7 +155,7 @@ impl Store {
             |key: String| Ok(Precondition { revision: self.backend.read_revision(&key)?, key });
         let preconditions =
             keys.into_iter().map(read_precondition).collect::<anyhow::Result<_>>()?;
-        let claims = self.read_claims(previous)?;
+        let claims = self.read_claims(&Vec::from_iter(removed.values().copied()))?;
         let is_used =
             claims.iter().any(|it| removed.contains_key(&it.token_key) && it.is_authentic());
         Ok((!is_used).then_some(preconditions))
@@ -168,19 +168,21 @@ impl Store {
     }
 }
 
-/// Selects the authentic claims of the unused tokens in `inventory`. Those in `known` stay, even
-/// if the store now lacks them or has others.
-pub(super) fn merge_claims(inventory: &Inventory, known: &Claims, stored: &[Claim]) -> Claims {
-    let open_tokens: HashSet<_> =
-        inventory.iter_unused_tokens().map(|token| token.public_key).collect();
-    let mut claims = known.clone();
-    claims.retain(|token_key, _| open_tokens.contains(token_key));
-    for claim in stored.iter().filter(|claim| open_tokens.contains(&claim.token_key)) {
+/// Adds the authentic `candidates` that are for `tokens`, and returns whether one was new. A token's
+/// first claim stays.
+pub(super) fn add_claims<'a>(
+    claims: &mut Claims,
+    tokens: impl IntoIterator<Item = EnrollmentToken>,
+    candidates: impl IntoIterator<Item = &'a Claim>,
+) -> bool {
+    let token_keys: HashSet<_> = tokens.into_iter().map(|token| token.public_key).collect();
+    let previous_count = claims.len();
+    for claim in candidates.into_iter().filter(|claim| token_keys.contains(&claim.token_key)) {
         if !claims.contains_key(&claim.token_key) && claim.is_authentic() {
             claims.insert(claim.token_key, *claim);
         }
     }
-    claims
+    claims.len() > previous_count
 }
 
 /// Returns the shop and the token of `claim` if it has enrolled its device, or could do so.

@@ -32,7 +32,8 @@ impl EnrolledInventory {
             used_ids,
         };
         for (token_key, index) in tokens {
-            if let Some(claim) = claims.get(&token_key) {
+            let is_unused = enrolled.inventory.shops[index].token.is_some_and(|it| !it.is_used);
+            if let Some(claim) = claims.get(&token_key).filter(|_| is_unused) {
                 enrolled.apply_claim(index, claim.device_key);
             }
         }
@@ -40,7 +41,10 @@ impl EnrolledInventory {
     }
 
     pub(super) fn build_roster(&self) -> Result<Roster, RosterError> {
-        let mut roster = self.inventory.build_roster()?;
+        let mut roster = match self.inventory.disputes.is_empty() {
+            true => self.inventory.build_roster()?,
+            false => self.inventory.clone().suspend_disputed_shops().build_roster()?,
+        };
         roster.version = self.version;
         Ok(roster)
     }

@@ -1,6 +1,6 @@
 //! Every shop that the operator has listed, whether it is enrolled or not.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, bail};
 use ipnet::IpNet;
@@ -18,6 +18,11 @@ pub struct Inventory {
     pub shops: Vec<InventoryShop>,
     /// Keys that no shop may have again.
     pub revoked_keys: BTreeSet<PublicKey>,
+    /// By the index of a shop, the key of a device that has enrolled with a token that the operator has
+    /// replaced. Either a rollback of the store hid that enrollment from the operator, or a stolen hub
+    /// presents a leaked token. Nothing signed tells those apart, so gateways admit neither device.
+    #[serde(skip)]
+    pub disputes: BTreeMap<usize, PublicKey>,
 }
 
 /// One shop.
@@ -119,6 +124,7 @@ impl Inventory {
 
     /// Changes the identity of the shop at `index`. A key that it loses is revoked permanently.
     pub fn set_identity(&mut self, index: usize, identity: Identity) {
+        self.disputes.remove(&index);
         let previous = std::mem::replace(&mut self.shops[index].identity, identity);
         if let Identity::Enrolled(key) = previous
             && previous != identity
@@ -131,6 +137,39 @@ impl Inventory {
     pub fn revoke_shop(&mut self, index: usize) {
         self.set_identity(index, Identity::Revoked);
         self.shops[index].token = None;
+    }
+
+    /// Ends the dispute of the shop at `index`. If `is_accepted`, the disputed key replaces the shop's
+    /// key and its token.
+    pub fn resolve_dispute(&mut self, index: usize, is_accepted: bool) -> anyhow::Result<()> {
+        let key = self.disputes.remove(&index);
+        let key =
+            key.with_context(|| format!("shop {:?} is not disputed", self.shops[index].name))?;
+        if is_accepted {
+            self.set_identity(index, Identity::Enrolled(key));
+            self.shops[index].token = None;
+        }
+        Ok(())
+    }
+
+    /// The inventory as gateways enforce it, in which a disputed shop has no key.
+    pub fn suspend_disputed_shops(mut self) -> Self {
+        for index in self.disputes.keys() {
+            self.shops[*index].identity = Identity::Pending;
+        }
+        self
+    }
+
+    /// Removes each revoked key from its shop. An unused token keeps the shop's prefixes reserved.
+    pub(super) fn apply_revocations(&mut self) {
+        for shop in &mut self.shops {
+            let has_revoked_key =
+                shop.get_key().is_some_and(|key| self.revoked_keys.contains(&key));
+            if has_revoked_key || shop.identity == Identity::Revoked {
+                let has_token = shop.token.is_some_and(|token| !token.is_used);
+                shop.identity = if has_token { Identity::Pending } else { Identity::Revoked };
+            }
+        }
     }
 
     pub(super) fn iter_unused_tokens(&self) -> impl Iterator<Item = EnrollmentToken> {

@@ -1,9 +1,15 @@
 //! The copies of the inventory that outlast a rollback of the store.
 //!
-//! Each client keeps the newest inventory that it has verified on its disk. If the store lacks that
-//! inventory or one of its changes, the client writes it there as a proof, for the clients whose
-//! own copies are old. It has the operator's signature, so no gateway can change a shop with one.
+//! Each client keeps the commits that it knows on its disk. If the store lacks one of them, the client
+//! writes it there as a proof, for the clients whose own copies are old. It has the operator's
+//! signature, so no gateway can change a shop with one.
+//!
+//! | copy | records |
+//! | --- | --- |
+//! | the file | the newest commit and the claims; unproven revocations; its record and an empty table; the other commits |
+//! | the proof | the newest commit and the claims; its record; the other commits |
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::path::Path;
@@ -11,17 +17,71 @@ use std::sync::Arc;
 
 use nestgate_policy::VerifyingKey;
 
+use super::chain::{Commit, CommitRecord, InventorySignature, SignedCommit};
+use super::claim::Claims;
 use super::disk::get_file_identity;
 use super::inventory_patch::InventoryCache;
 use super::rollback::PROOF_HEADER;
-use super::verified_inventory::VerifiedInventory;
+use super::verified_inventory::{MAX_COMMIT_COUNT, VerifiedInventory};
 use super::{
-    INVENTORY_COPY_NAME, Inventory, Store, decode_record, encode_record, replace_file, split_record,
+    INVENTORY_COPY_NAME, Inventory, InventoryShop, Store, decode_record, encode_record,
+    replace_file, split_record,
 };
 use crate::config::GatewayConfig;
 use crate::durable_file::{acquire_lock, get_parent_directory};
 
 const PROOF_KEY: &str = "acknowledgements/newest-inventory";
+
+/// The stored form of a commit without its record, and of claims.
+pub(super) type CommitFields = (Inventory, Option<InventorySignature>, Claims);
+/// Release 0.2.1 also stored the changes that follow from the other commits.
+type MergedChanges = BTreeMap<String, (InventoryShop, [u64; 3])>;
+
+/// The content of a copy, unverified.
+#[derive(Default)]
+pub(super) struct InventoryCopy {
+    pub(super) commits: Vec<SignedCommit>,
+    pub(super) claims: Claims,
+}
+
+impl InventoryCopy {
+    /// `others` is the record of the further commits, if there is one.
+    fn decode(first: (CommitFields, CommitRecord), others: &[u8]) -> Self {
+        let others: Vec<(CommitFields, CommitRecord)> = decode_record(others).unwrap_or_default();
+        let mut copy = Self::default();
+        let entries = [first].into_iter().chain(others).take(MAX_COMMIT_COUNT);
+        for ((inventory, signature, mut claims), record) in entries {
+            copy.commits.push(SignedCommit { inventory, signature, record });
+            claims.append(&mut copy.claims);
+            copy.claims = claims;
+        }
+        copy
+    }
+
+    /// The authentic commits. Without `newest`, the first must be by `policy_key` or a successor.
+    pub(super) fn verify_commits(
+        &self,
+        newest: Option<&Commit>,
+        policy_key: VerifyingKey,
+    ) -> Vec<Arc<Commit>> {
+        let mut commits = self.commits.iter().cloned();
+        let first = newest.is_none().then(|| commits.next()?.verify(policy_key).ok()).flatten();
+        let Some(newest) = newest.or(first.as_ref()) else { return Vec::new() };
+        let others = Vec::from_iter(commits.filter_map(|it| it.verify_beside(newest)));
+        first.into_iter().chain(others).map(Arc::new).collect()
+    }
+}
+
+/// Returns the record of the first of `commits` with `claims`, and that of the others.
+fn encode_commits(commits: &[Arc<Commit>], claims: &Claims) -> anyhow::Result<[Vec<u8>; 2]> {
+    let first = &commits[0].signed;
+    let others = commits[1..].iter().map(|it| &it.signed);
+    let others = others.map(|it| (&it.inventory, &it.signature, Claims::new(), &it.record));
+    Ok([
+        encode_record(&(&first.inventory, &first.signature, claims))?,
+        encode_record(&Vec::from_iter(others))?,
+    ])
+}
 
 impl Store {
     /// Returns the newest inventory that this client, or another process with its files, has verified.
@@ -30,7 +90,10 @@ impl Store {
         cache: &mut InventoryCache,
     ) -> Option<Arc<VerifiedInventory>> {
         if let Some(copy) = self.load_changed_copy(cache)
-            && cache.verified.as_ref().is_none_or(|it| copy.is_newer_than(it, self.policy_key))
+            && cache
+                .verified
+                .as_ref()
+                .is_none_or(|it| copy.get_newest().is_newer_than(it.get_newest()))
         {
             cache.verified = Some(copy);
         }
@@ -44,13 +107,12 @@ impl Store {
         let Some(verified) = self.load_known_inventory(&mut self.lock_cache()) else {
             return Ok(());
         };
-        let lost_branches =
-            Vec::from_iter(verified.lost_branches.iter().map(|it| (it, &it.change_log)));
+        let [first, others] = encode_commits(&verified.commits, &verified.claims)?;
         let bytes = [
-            encode_record(&*verified)?,
-            encode_record(&verified.lost_revocations)?,
-            encode_record(&(&verified.change_log, &verified.lost_shops))?,
-            encode_record(&lost_branches)?,
+            first,
+            encode_record(&verified.unproven_revocations)?,
+            encode_record(&(&verified.get_newest().signed.record, MergedChanges::new()))?,
+            others,
         ]
         .concat();
         if fs::read(path).is_ok_and(|saved| saved == bytes) {
@@ -61,26 +123,33 @@ impl Store {
         Ok(())
     }
 
-    /// The proof in the store and its log, both unverified.
-    pub(super) fn read_inventory_proof(&self) -> anyhow::Result<Option<VerifiedInventory>> {
+    /// An absent or malformed proof is empty.
+    pub(super) fn read_inventory_proof(&self) -> anyhow::Result<InventoryCopy> {
+        let decode_proof = |bytes: &[u8]| {
+            let (fields, rest) = split_record(bytes.strip_prefix(PROOF_HEADER)?).ok()?;
+            let (record, rest) = split_record(rest).unwrap_or_default();
+            Some(InventoryCopy::decode((fields, record), rest))
+        };
         let entry = self.backend.read_untrusted(PROOF_KEY)?;
-        Ok(entry.and_then(|entry| {
-            let bytes = entry.value.strip_prefix(PROOF_HEADER)?;
-            let (mut proof, rest) = split_record::<VerifiedInventory>(bytes).ok()?;
-            proof.change_log = decode_record(rest).unwrap_or_default();
-            Some(proof)
-        }))
+        Ok(entry.and_then(|entry| decode_proof(&entry.value)).unwrap_or_default())
     }
 
-    /// Also makes the running gateways read the proof.
-    pub(super) fn write_inventory_proof(&self, proof: &VerifiedInventory) -> anyhow::Result<()> {
-        let records = [encode_record(proof)?, encode_record(&proof.change_log)?];
+    /// Also makes the running gateways read the proof. `commits` must not be empty.
+    pub(super) fn write_inventory_proof(
+        &self,
+        commits: &[Arc<Commit>],
+        claims: &Claims,
+    ) -> anyhow::Result<()> {
+        let [first, others] = encode_commits(commits, claims)?;
+        let records = [first, encode_record(&commits[0].signed.record)?, others];
         self.write_proof(PROOF_KEY, &records.concat())?;
         self.announce_claims()
     }
 
+    /// A gateway that has written a commit since the caller's read then writes it again.
     pub(super) fn delete_inventory_proof(&self) -> anyhow::Result<()> {
-        self.backend.delete(PROOF_KEY)
+        self.backend.delete(PROOF_KEY)?;
+        self.announce_claims()
     }
 
     fn load_changed_copy(&self, cache: &mut InventoryCache) -> Option<Arc<VerifiedInventory>> {
@@ -100,17 +169,12 @@ pub fn load_stored_inventory(gateway: &GatewayConfig) -> Option<Inventory> {
 /// An unreadable or forged copy counts as absent.
 fn load_inventory_copy(path: &Path, policy_key: VerifyingKey) -> Option<Arc<VerifiedInventory>> {
     let bytes = fs::read(path).ok()?;
-    let (mut copy, rest) = split_record::<VerifiedInventory>(&bytes).ok()?;
-    let (lost_revocations, rest) = split_record(rest).unwrap_or_default();
-    let ((change_log, lost_shops), rest) = split_record(rest).unwrap_or_default();
-    let lost_branches: Vec<(VerifiedInventory, _)> = decode_record(rest).unwrap_or_default();
-    copy.lost_branches = lost_branches
-        .into_iter()
-        .filter(|(branch, _)| branch.is_signed_by(policy_key))
-        .map(|(branch, log)| branch.with_change_log(log, policy_key))
-        .collect();
-    (copy.lost_revocations, copy.lost_shops) = (lost_revocations, lost_shops);
-    copy.is_signed_by(policy_key).then(|| Arc::new(copy.with_change_log(change_log, policy_key)))
+    let (fields, rest) = split_record(&bytes).ok()?;
+    let (revoked_keys, rest) = split_record(rest).unwrap_or_default();
+    let ((record, _), rest) = split_record::<(_, MergedChanges)>(rest).unwrap_or_default();
+    let copy = InventoryCopy::decode((fields, record), rest);
+    let commits = Some(copy.verify_commits(None, policy_key)).filter(|it| !it.is_empty())?;
+    Some(Arc::new(VerifiedInventory::new(commits, copy.claims, &revoked_keys, None)))
 }
 
 fn read_file_identity(path: &Path) -> Option<[u8; 8]> {

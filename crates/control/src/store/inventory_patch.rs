@@ -1,16 +1,16 @@
 //! Stores the inventory as an immutable base and a small patch, so that a revocation writes a few
 //! kilobytes. A compare-and-swap of the patch, which names its base, commits both. The signature
-//! and the log of changes follow the patch in the same value.
+//! and the commit's record follow the patch in the same value.
 
 use std::sync::Arc;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use super::backend::Precondition;
-use super::inventory_merge::ChangeLog;
-use super::verified_inventory::{InventorySignature, VerifiedInventory};
+use super::chain::SignedCommit;
+use super::verified_inventory::VerifiedInventory;
 use super::{
     BASE_PREFIX, INVENTORY_KEY, Inventory, InventoryShop, Store, decode_record, encode_record,
     split_record,
@@ -40,15 +40,14 @@ pub(super) struct InventoryCache {
     pub(super) verified: Option<Arc<VerifiedInventory>>,
     /// The identity of the copy on the disk, when it was last read or written.
     pub(super) copy_identity: Option<[u8; 8]>,
-    /// Why the last read did not use the store's inventory. Only a change is logged.
+    /// The warnings of the last read. Only new ones are logged.
     pub(super) warnings: Vec<String>,
 }
 
 /// The inventory as the store has it at one revision, unverified.
 pub(super) struct StoredInventory {
-    /// The inventory and its signature, or why they cannot be decoded.
-    pub(super) content: anyhow::Result<(Inventory, Option<InventorySignature>)>,
-    pub(super) change_log: Option<ChangeLog>,
+    /// The commit, or why it cannot be decoded.
+    pub(super) content: anyhow::Result<SignedCommit>,
     /// The revision of the patch; `None` before the first write.
     pub(super) revision: Option<u64>,
     /// Whether the patch was copied into the store.
@@ -71,7 +70,6 @@ impl Store {
             let build_result = |content| {
                 Ok(StoredInventory {
                     content,
-                    change_log: None,
                     revision,
                     is_restored,
                     patch: Patch::default(),
@@ -102,22 +100,23 @@ impl Store {
                 cache.base_key = base_key;
             }
             let signature = (!rest.is_empty()).then(|| split_record(rest)).transpose();
-            let rest = signature.iter().flatten().next().map(|(_, rest)| *rest);
-            let change_log = rest.and_then(|rest| decode_record(rest).ok());
-            let signature = signature.map(|it| it.map(|(signature, _)| signature));
-            let content = signature.map(|signature| (patch.apply_to(&cache.base), signature));
+            let content = signature.map(|parts| {
+                let (signature, rest) = parts.unzip();
+                let record = rest.and_then(|rest| postcard::take_from_bytes(rest).ok());
+                let record = record.map(|(record, _)| record).unwrap_or_default();
+                SignedCommit { inventory: patch.apply_to(&cache.base), signature, record }
+            });
             let base = Arc::clone(&cache.base);
-            return Ok(StoredInventory { content, change_log, revision, is_restored, patch, base });
+            return Ok(StoredInventory { content, revision, is_restored, patch, base });
         }
     }
 
-    /// Commits `inventory` if the store is still at `state` and `preconditions` hold, and returns
+    /// Writes the commit if the store is still at `state` and `preconditions` hold, and returns
     /// whether it did.
     pub(super) fn swap_inventory(
         &self,
         state: &StoredInventory,
-        inventory: &Inventory,
-        (signature, log): (&InventorySignature, &ChangeLog),
+        SignedCommit { inventory, signature, record }: &SignedCommit,
         mut preconditions: Vec<Precondition>,
     ) -> anyhow::Result<bool> {
         let Patch { generation, nonce, .. } = state.patch;
@@ -142,8 +141,10 @@ impl Store {
             };
             self.backend.write(&patch.get_base_key(), &encode_record(inventory)?)?;
         }
+        let signature = signature.as_ref().context("the commit has no signature")?;
+        // The variant of the record replaces a format byte.
         let value =
-            [encode_record(&patch)?, encode_record(signature)?, encode_record(log)?].concat();
+            [encode_record(&patch)?, encode_record(signature)?, postcard::to_vec(record)?].concat();
         preconditions.push(Precondition::new(INVENTORY_KEY, state.revision));
         let is_committed = self.backend.commit_value(INVENTORY_KEY, &value, &preconditions)?;
         if is_committed && needs_base {

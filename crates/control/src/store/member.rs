@@ -10,7 +10,7 @@ mod launch;
 mod program;
 mod recovery;
 mod renewal;
-mod salvage;
+mod saved_state;
 
 use std::fs;
 use std::io::ErrorKind;

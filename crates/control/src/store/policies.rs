@@ -191,10 +191,10 @@ impl Store {
             &Default::default(),
             |_| Ok(()),
         )?;
-        let key_chain = state.get_key_chain();
+        let key_chain = state.get_newest().get_key_chain();
         let sign_text = |version| options.sign_policy(key, &key_chain, version, text);
         let policy = sign_text(PolicyVersion(1)).verify(&key.derive_verifying_key())?;
-        state.inventory.check_against_policy(&policy)?;
+        state.merged.inventory.check_against_policy(&policy)?;
         let first_key = key_chain.list_retired_keys().first().copied().unwrap_or(self.policy_key);
         let signed = retry_swap(POLICY_KEY, || {
             let state = self.read_policy_state()?;

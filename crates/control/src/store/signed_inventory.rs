@@ -3,17 +3,20 @@
 //! A client uses its own copy, or another client's, while the store has a forged or an older
 //! inventory. It never forgets a revocation or another change, even if a newer inventory lacks it.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, MutexGuard, PoisonError};
 
 use anyhow::{Context, ensure};
-use nestgate_policy::{KeyChain, SigningKey};
+use nestgate_policy::{KeyChain, Policy, SigningKey};
 use tracing::{debug, warn};
 
 use super::backend::Precondition;
-use super::claim::{Claim, Claims, merge_claims};
-use super::inventory_merge::{Assignments, ChangeLog, MIN_SEQUENCE_STEP, Predecessor};
+use super::chain::{Ancestry, Commit, SignedCommit, sort_commits};
+use super::change_times::{Assignments, MIN_SEQUENCE_STEP};
+use super::claim::{Claim, Claims, add_claims};
 use super::inventory_patch::{InventoryCache, StoredInventory};
-use super::verified_inventory::{InventorySignature, VerifiedInventory};
+use super::merge::is_head;
+use super::verified_inventory::VerifiedInventory;
 use super::{INVENTORY_KEY, Inventory, POLICY_KEY, Store, get_unix_time, retry_swap};
 
 /// The result of one read.
@@ -21,7 +24,7 @@ pub(super) struct InventoryState {
     pub(super) verified: Arc<VerifiedInventory>,
     stored: StoredInventory,
     stored_claims: Vec<Claim>,
-    /// Whether `verified` is a copy, because the store's inventory was rejected.
+    /// Whether the newest commit is a copy, because the store's is invalid or older.
     is_rejected: bool,
     /// Whether the store has a valid proof.
     has_proof: bool,
@@ -35,7 +38,7 @@ impl Store {
 
     /// The rotations of the policy key so far.
     pub fn read_key_chain(&self) -> anyhow::Result<KeyChain> {
-        Ok(self.read_inventory_state()?.verified.get_key_chain())
+        Ok(self.read_inventory_state()?.verified.get_newest().get_key_chain())
     }
 
     /// Signs and commits the result of `modify` atomically, or nothing if `modify` or validation
@@ -88,8 +91,8 @@ impl Store {
         retry_swap(INVENTORY_KEY, || {
             let InventoryState { verified, stored, is_rejected, has_proof, .. } =
                 self.read_inventory_state()?;
-            let mut key_chain = verified.get_key_chain();
-            let signer = key_chain.find_signer(self.policy_key);
+            let newest = verified.get_newest();
+            let (mut key_chain, signer) = (newest.get_key_chain(), newest.signer);
             ensure!(
                 signer == key.derive_verifying_key(),
                 "`signing_key_file` is not the secret half of the current policy key, {signer}"
@@ -103,41 +106,36 @@ impl Store {
             let previous_inventory = verified.build_inventory();
             let mut inventory = previous_inventory.clone();
             modify(&mut inventory)?;
-            let is_signed = verified.signature.is_some();
-            // A change back to the signed value must still override the lost change in the log.
-            let is_unchanged = inventory == verified.inventory && inventory == previous_inventory;
-            if is_signed && !is_rejected && !is_forced && is_unchanged {
+            let (heads, is_signed) = (verified.list_heads(), newest.signed.signature.is_some());
+            // A change back to the signed value must still override the lost change.
+            let is_unchanged =
+                inventory == *newest.get_inventory() && inventory == previous_inventory;
+            if is_signed && is_unchanged && heads.len() == 1 && !is_rejected && !is_forced {
                 return Ok(Some(verified));
             }
-            if let Some(next_key) = next_key {
-                key_chain.add_rotation(key, next_key.derive_verifying_key())?;
-            }
             // A retired key may be a stolen one, so its sequence numbers do not bind the next key.
-            let previous = if next_key.is_some() { 0 } else { verified.get_sequence() };
+            let previous = if next_key.is_some() { 0 } else { newest.get_sequence() };
             let sequence =
                 previous.saturating_add(MIN_SEQUENCE_STEP).max(get_unix_time().as_millis() as u64);
-            let signature =
-                InventorySignature::new(next_key.unwrap_or(key), key_chain, sequence, &inventory)?;
-            let lost_branches = (verified.lost_branches.iter())
-                .filter(|it| it.count_rotations() == verified.count_rotations());
-            let previous = Predecessor {
-                branch: verified.get_branch(),
-                lost_shops: &verified.lost_shops,
-                merged: &verified.merge_lost_changes(),
-                enrolled: &previous_inventory,
-                lost_branches: lost_branches.map(VerifiedInventory::get_branch).collect(),
-                is_restored: is_rejected || self.read_policy_state()?.check_integrity().is_err(),
-                is_key_retired: next_key.is_some(),
-            };
-            let log = ChangeLog::sign(
-                next_key.unwrap_or(key),
-                &previous,
-                (&inventory, assignments),
-                &signature,
-            )?;
+            let is_restored = is_rejected || self.read_policy_state()?.check_integrity().is_err();
+            let mut ancestry = Ancestry::from_parents(&heads, sequence, is_restored);
+            if let Some(next_key) = next_key {
+                ensure!(
+                    inventory.disputes.is_empty(),
+                    "a rotation would end the suspension of disputed shops; run `nestgate shops resolve` first"
+                );
+                key_chain.add_rotation(key, next_key.derive_verifying_key())?;
+                ancestry.rotation_sequence = sequence;
+            }
+            let inventories = [&verified.merged.inventory, &previous_inventory, &inventory];
+            let times = verified.merged.times.build_successor(inventories, assignments, sequence);
             let preconditions = self.read_claim_preconditions(&previous_inventory, &inventory)?;
             let Some(preconditions) = preconditions else { return Ok(None) };
-            if !self.swap_inventory(&stored, &inventory, (&signature, &log), preconditions)? {
+            inventory.disputes.clear();
+            let key = next_key.unwrap_or(key);
+            let signed =
+                SignedCommit::new((key, key_chain), sequence, inventory, &times, &ancestry)?;
+            if !self.swap_inventory(&stored, &signed, preconditions)? {
                 return Ok(None);
             }
             if !is_signed && stored.revision.is_some() {
@@ -148,11 +146,17 @@ impl Store {
             if let Err(error) = self.delete_old_claims() {
                 debug!("old enrollments remain until the next change: {error:#}");
             }
-            if has_proof && let Err(error) = self.delete_inventory_proof() {
+            let commit = Arc::new(signed.assume_signer(key.derive_verifying_key()));
+            let commits = [commit].into_iter().chain(verified.commits.iter().cloned()).collect();
+            let claims = verified.claims.clone();
+            let verified =
+                Arc::new(VerifiedInventory::new(commits, claims, &Default::default(), None));
+            if has_proof
+                && verified.commits.len() == 1
+                && let Err(error) = self.delete_inventory_proof()
+            {
                 debug!("the proof of a rollback remains until the next change: {error:#}");
             }
-            let verified = VerifiedInventory::new(inventory, Some(signature));
-            let verified = Arc::new(VerifiedInventory { change_log: Some(log), ..verified });
             self.lock_cache().verified = Some(Arc::clone(&verified));
             // The copy matters only if the store is rolled back or tampered with later.
             if let Err(error) = self.save_newest_inventory() {
@@ -169,8 +173,7 @@ impl Store {
         let list_revoked_keys = |it: &VerifiedInventory| it.build_inventory().revoked_keys;
         if self.is_operator
             && known.is_none_or(|known| {
-                known.signature != state.verified.signature
-                    || known.lost_shops != state.verified.lost_shops
+                known.commits != state.verified.commits
                     || list_revoked_keys(&known) != list_revoked_keys(&state.verified)
             })
             && let Err(error) = self.save_newest_inventory()
@@ -186,117 +189,90 @@ impl Store {
         let known = self.load_known_inventory(cache);
         let proof = self.read_inventory_proof()?;
         let stored = self.read_stored_inventory(cache)?;
-        // The inventories whose changes count, besides the newest one.
-        let mut others = Vec::new();
-        let mut warnings = Vec::new();
-        let (mut verified, mut is_rejected) =
-            match (self.verify_stored(&stored, known.as_deref()), &known) {
-                (Ok(older), Some(known)) if known.is_newer_than(&older, self.policy_key) => {
-                    others.push(older);
-                    warnings.push(self.describe_rejection("it is an older one"));
-                    (VerifiedInventory::clone(known), true)
-                }
-                (Ok(verified), _) => (verified, false),
-                (Err(error), Some(known)) => {
-                    warnings.push(self.describe_rejection(&format!("{error:#}")));
-                    (VerifiedInventory::clone(known), true)
-                }
-                (Err(error), None) => {
-                    // Any hub can write an old proof, so a gateway waits for the operator's repair.
-                    let proof = proof.clone().filter(|_| self.is_operator);
-                    let Some(proof) = proof.and_then(|it| it.verify_proof(self.policy_key)) else {
-                        return Err(error.context("the store's inventory is invalid"));
-                    };
-                    warnings.push(format!(
-                    "using another client's inventory, because the store's is invalid: {error:#}"
-                ));
-                    (proof, true)
-                }
-            };
-        if stored.is_restored && !is_rejected && verified.signature.is_some() {
+        let stored_commit = self.verify_stored(&stored, known.as_deref()).map(Arc::new);
+        let mut commits = known.as_ref().map(|it| it.commits.clone()).unwrap_or_default();
+        commits.extend(stored_commit.iter().cloned());
+        sort_commits(&mut commits);
+        // Any hub can write an old proof, so a gateway with no commit waits for the operator's repair.
+        let proven = match commits.first() {
+            None if !self.is_operator => Vec::new(),
+            newest => proof.verify_commits(newest.map(|it| &**it), self.policy_key),
+        };
+        commits.extend(proven.iter().cloned());
+        sort_commits(&mut commits);
+        let stored_commit = match stored_commit {
+            Err(error) if commits.is_empty() => {
+                return Err(error.context("the store's inventory is invalid"));
+            }
+            result => result,
+        };
+        let rejection = match &stored_commit {
+            Ok(commit) => (*commit != commits[0]).then(|| "it is an older one".to_owned()),
+            Err(error) => Some(format!("{error:#}")),
+        };
+        let is_rejected = rejection.is_some();
+        if stored.is_restored && !is_rejected && commits[0].signed.signature.is_some() {
             // A restore can skip the file of the policy, which decides whether the store serves.
             let precondition = Precondition::new(INVENTORY_KEY, stored.revision);
             self.backend.mark_restored(POLICY_KEY, &precondition)?;
         }
-        let retired_proof = proof.clone().and_then(|it| verified.verify_retired_proof(it));
-        let proof = proof.and_then(|it| it.verify_proof(verified.find_signer(self.policy_key)));
-        let mut proven_claims = Vec::new();
-        if let Some(proof) = &proof {
-            let mut other = VerifiedInventory { claims: Claims::new(), ..proof.clone() };
-            proven_claims.extend(proof.claims.values());
-            if proof.is_newer_than(&verified, self.policy_key) {
-                let warning =
-                    "using another client's inventory, because the store has an older one";
-                warnings.push(warning.to_owned());
-                std::mem::swap(&mut verified, &mut other);
-                is_rejected = true;
-            }
-            others.push(other);
-        }
-        if cache.warnings != warnings {
-            warnings.iter().for_each(|warning| warn!("{warning}"));
-            cache.warnings = warnings;
-        }
-        for other in known.as_deref().into_iter().chain(&others) {
-            verified.add_lost_shops(other, self.policy_key);
-        }
-        self.remove_conflicts(&mut verified)?;
-        let merged = verified.merge_lost_changes();
-        let stored_claims = self.read_claims(&merged)?;
-        let known_claims = known.as_ref().map(|known| known.claims.clone()).unwrap_or_default();
-        let new_claims = [&stored_claims[..], &proven_claims].concat();
-        verified.claims = merge_claims(&merged, &known_claims, &new_claims);
-        let proof = proof.or(retired_proof);
-        let known_branches = known.iter().flat_map(|it| it.lost_branches.iter().chain([&**it]));
-        let branches: Vec<_> = known_branches.chain(&proof).collect();
-        if branches.iter().filter(|it| verified.add_derived_changes(it)).count() > 0 {
-            self.remove_conflicts(&mut verified)?;
-            verified.claims = merge_claims(&verified.merge_lost_changes(), &verified.claims, &[]);
-        }
+
+        // The store can have the refused claim of a token that a descendant has removed.
+        let heads = Vec::from_iter(commits.iter().filter(|it| is_head(it, &commits)));
+        let tokens =
+            Vec::from_iter(heads.iter().flat_map(|it| it.get_inventory().iter_unused_tokens()));
+        let stored_claims = self.read_claims(&tokens)?;
+        let mut claims = known.as_ref().map(|it| it.claims.clone()).unwrap_or_default();
+        let mut has_new_claim = add_claims(&mut claims, tokens, &stored_claims);
+        let tokens = commits.iter().flat_map(|it| it.get_inventory().iter_unused_tokens());
+        has_new_claim |= add_claims(&mut claims, tokens, proof.claims.values());
         // A claim that came after its token's removal must revoke no key.
-        if verified.claims.keys().any(|token_key| !known_claims.contains_key(token_key))
-            && self.backend.read_revision(INVENTORY_KEY)? != stored.revision
-        {
+        if has_new_claim && self.backend.read_revision(INVENTORY_KEY)? != stored.revision {
             return Ok(None);
         }
-        for other in others.iter().chain(known.as_deref()) {
-            verified.add_revocations(&other.inventory.revoked_keys);
-        }
-        if let Some(known) = &cache.verified {
-            verified.add_revocations(&known.lost_revocations);
-            if known.signature != verified.signature && !known.claims.is_empty() {
-                verified.add_revocations(&known.build_inventory().revoked_keys);
-            }
-        }
-        verified.select_lost_branches(&branches);
-        if let Some(next_proof) = verified.find_next_proof(proof.as_ref(), is_rejected)
-            && let Err(error) = self.write_inventory_proof(next_proof)
+        let policy = if heads.len() > 1 { self.find_verified_policy()? } else { None };
+        let mut revoked_keys =
+            known.map(|it| it.build_inventory().revoked_keys).unwrap_or_default();
+        revoked_keys.extend(stored_commit.iter().flat_map(|it| &it.get_inventory().revoked_keys));
+        commits.retain(|it| it.signed.signature.is_some() || !is_rejected);
+        let verified =
+            Arc::new(VerifiedInventory::new(commits, claims, &revoked_keys, policy.as_ref()));
+
+        let mut lost_commits = verified.commits.clone();
+        lost_commits.retain(|it| stored_commit.as_ref().ok() != Some(it));
+        let has_lost_claim = || {
+            let stored_keys = BTreeSet::from_iter(stored_claims.iter().map(|it| &it.token_key));
+            verified
+                .claims
+                .keys()
+                .any(|it| !proof.claims.contains_key(it) && !stored_keys.contains(it))
+        };
+        if !lost_commits.is_empty()
+            && (lost_commits.iter().any(|it| !proven.contains(it)) || has_lost_claim())
+            && let Err(error) = self.write_inventory_proof(&lost_commits, &verified.claims)
         {
             debug!("cannot write the proof of a rollback: {error:#}");
         }
-        let verified = Arc::new(verified);
-        cache.verified = verified.signature.is_some().then(|| Arc::clone(&verified));
-        let has_proof = proof.is_some();
+        let mut warnings = verified.list_warnings();
+        warnings.extend(rejection.map(|cause| {
+            format!("using a client's copy, because the store's inventory is invalid: {cause}")
+        }));
+        warnings.iter().filter(|it| !cache.warnings.contains(it)).for_each(|it| warn!("{it}"));
+        cache.warnings = warnings;
+        cache.verified =
+            verified.get_newest().signed.signature.is_some().then(|| Arc::clone(&verified));
+        let has_proof = !proven.is_empty();
         Ok(Some(InventoryState { verified, stored, stored_claims, is_rejected, has_proof }))
     }
 
-    fn describe_rejection(&self, cause: &str) -> String {
-        let path = self.inventory_copy_path.display();
-        format!("using {path}, because the store's inventory is invalid: {cause}")
-    }
-
-    fn remove_conflicts(&self, verified: &mut VerifiedInventory) -> anyhow::Result<()> {
-        if !verified.lost_shops.is_empty() {
-            let policy = self.find_policy()?.and_then(|it| it.verify(&self.policy_key).ok());
-            verified.lost_shops.remove_conflicts(&verified.inventory, policy.as_ref());
-        }
-        Ok(())
+    fn find_verified_policy(&self) -> anyhow::Result<Option<Policy>> {
+        Ok(self.find_policy()?.and_then(|it| it.verify(&self.policy_key).ok()))
     }
 
     /// Writes the claims that this client has verified, and that the store has lost since.
     pub(super) fn restore_claims(&self, state: &InventoryState) -> anyhow::Result<()> {
-        let inventory = state.verified.merge_lost_changes();
-        self.write_missing_claims(&inventory, &state.verified.claims, &state.stored_claims)
+        let VerifiedInventory { merged, claims, .. } = &*state.verified;
+        self.write_missing_claims(&merged.inventory, claims, &state.stored_claims)
     }
 
     /// Writes those of `claims` that are for unused tokens of `inventory`, and not in `stored_claims`.
@@ -326,22 +302,17 @@ impl Store {
         &self,
         stored: &StoredInventory,
         known: Option<&VerifiedInventory>,
-    ) -> anyhow::Result<VerifiedInventory> {
-        let (inventory, signature) =
-            stored.content.as_ref().map_err(|error| anyhow::anyhow!("{error:#}"))?;
-        let mut inventory = inventory.clone();
-        if let Some(signature) = signature {
-            let key = known.map_or(self.policy_key, |known| known.find_signer(self.policy_key));
-            signature.verify_inventory(key, &inventory)?;
-        } else {
-            let is_permitted =
-                known.is_none() && (stored.revision.is_none() || self.is_unmigrated()?);
-            ensure!(is_permitted, "it has no signature");
+    ) -> anyhow::Result<Commit> {
+        let mut signed = stored.content.as_ref().map_err(|it| anyhow::anyhow!("{it:#}"))?.clone();
+        if signed.signature.is_none()
+            && known.is_none()
+            && (stored.revision.is_none() || self.is_unmigrated()?)
+        {
             // The first release stored a hash of each token's secret, which verifies no claim.
-            inventory.shops.iter_mut().for_each(|shop| shop.token = None);
+            signed.inventory.shops.iter_mut().for_each(|shop| shop.token = None);
+            return Ok(signed.assume_signer(self.policy_key));
         }
-        let verified = VerifiedInventory::new(inventory, signature.clone());
-        Ok(verified.with_change_log(stored.change_log.clone(), self.policy_key))
+        signed.verify(known.map_or(self.policy_key, |known| known.get_newest().signer))
     }
 
     /// Whether the last push was by the first release, which signed no inventory. That release

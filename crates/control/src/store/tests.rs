@@ -4,11 +4,14 @@ use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use nestgate_policy::SigningKey;
+use nestgate_policy::{KeyChain, SigningKey};
 use nestgate_wire::{PolicyVersion, PublicKey, SecretKey};
+use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
 use super::backend::{Entry, Precondition, Watch, WatchScope};
+use super::chain::{Ancestry, SignedCommit};
+use super::claim::Claims;
 use super::directory::DirectoryBackend;
 use super::*;
 
@@ -260,7 +263,7 @@ fn later_change_of_each_shop_outlasts_a_newer_inventory_from_a_rolled_back_store
         ["shop-0 second false", "shop-1 second true", "later default false", "kept default false"];
     assert_eq!(describe_shops(&hub), expected);
     assert_eq!(describe_shops(&open_store(&directory, "new-hub")), expected);
-    let proof = hub.read_inventory_proof().unwrap().unwrap();
+    let proof = hub.read_inventory_proof().unwrap().verify_commits(None, hub.policy_key);
     hub.save_newest_inventory().unwrap();
     hub.delete_inventory_proof().unwrap();
     assert_eq!(describe_shops(&open_store(&directory, "hub")), expected);
@@ -269,7 +272,7 @@ fn later_change_of_each_shop_outlasts_a_newer_inventory_from_a_rolled_back_store
 
     // A hub that repeats the proof undoes no later change.
     change_inventory(&second, |inventory| inventory.shops[3].group = "last".to_owned());
-    hub.write_inventory_proof(&proof).unwrap();
+    hub.write_inventory_proof(&proof, &Claims::new()).unwrap();
     assert_eq!(describe_shops(&hub)[3..], ["kept last false"]);
 }
 
@@ -416,10 +419,8 @@ fn revocation_that_restores_the_signed_value_overrides_a_lost_token() {
 
 /// Writes `inventory` as the proof, with a claim of the token with `seed`, as a stolen hub can.
 fn present_claim(hub: &Store, inventory: &verified_inventory::VerifiedInventory, seed: u8) {
-    let mut proof = inventory.clone();
     let claim = Claim::new(&SigningKey::from_seed([seed; 32]), create_device_key(seed));
-    proof.claims.insert(claim.token_key, claim);
-    hub.write_inventory_proof(&proof).unwrap();
+    hub.write_inventory_proof(&inventory.commits, &[(claim.token_key, claim)].into()).unwrap();
 }
 
 #[test]
@@ -506,7 +507,7 @@ fn retired_key_withdraws_only_tokens_from_before_the_rotation() {
         }
         let token = EnrollmentToken { public_key: [3; 32], expires_at: u64::MAX, is_used: false };
         second.update_inventory(&next_key, |it| Ok(it.shops[0].token.replace(token))).unwrap();
-        hub.write_inventory_proof(&lost).unwrap();
+        hub.write_inventory_proof(&lost.commits, &lost.claims).unwrap();
         assert_eq!(hub.read_inventory().unwrap().shops[0].token, Some(token));
     }
 }
@@ -528,6 +529,15 @@ fn merged_listing_has_a_version_between_those_of_two_commits() {
     assert!(unmerged < merged && merged < read_version(&first));
 }
 
+/// The policy has the hub `oslo`. In a store without a policy, a gateway delays each proof by 1 s.
+fn push_hub_policy(operator: &Store) {
+    let key = create_device_key(9);
+    let text = format!(
+        "schema = 1\n[[hub]]\nname = 'oslo'\nkey = '{key}'\naddresses = ['192.0.2.1:4500']"
+    );
+    operator.push_policy(&create_policy_key(), &text, PushOptions::default()).unwrap();
+}
+
 #[test]
 fn merge_adds_no_shop_with_the_name_of_a_hub() {
     let directory = TempDir::new().unwrap();
@@ -540,11 +550,7 @@ fn merge_adds_no_shop_with_the_name_of_a_hub() {
     });
     roll_back();
     apply_event(&second, ShopEvent::Commit);
-    let key = create_device_key(9);
-    let text = format!(
-        "schema = 1\n[[hub]]\nname = 'oslo'\nkey = '{key}'\naddresses = ['192.0.2.1:4500']"
-    );
-    second.push_policy(&create_policy_key(), &text, PushOptions::default()).unwrap();
+    push_hub_policy(&second);
     apply_event(&first, ShopEvent::Revoke);
     let names = second.read_inventory().unwrap().shops.into_iter().map(|shop| shop.name);
     assert_eq!(names.collect::<Vec<_>>(), ["shop", "kept"]);
@@ -610,11 +616,10 @@ fn claim_in_a_proof_needs_its_tokens_signature() {
     let directory = TempDir::new().unwrap();
     let (operator, hub) = (open_store(&directory, "operator"), open_store(&directory, "hub"));
     let token_key = commit_shops(&operator, 1)[0].derive_verifying_key().to_bytes();
-    let mut proof = Arc::unwrap_or_clone(hub.read_inventory_state().unwrap().verified);
+    let proof = hub.read_inventory_state().unwrap().verified;
     let mut claim = Claim::new(&SigningKey::from_seed([9; 32]), create_device_key(9));
     claim.token_key = token_key;
-    proof.claims.insert(token_key, claim);
-    hub.write_inventory_proof(&proof).unwrap();
+    hub.write_inventory_proof(&proof.commits, &[(token_key, claim)].into()).unwrap();
     hub.backend.write(INVENTORY_KEY, b"damaged").unwrap();
     let expected = [Identity::Enrolled(create_device_key(0))];
     let new_operator = Store { is_operator: true, ..open_store(&directory, "new-operator") };
@@ -626,13 +631,15 @@ fn proof_with_the_log_of_another_inventory_changes_no_shop() {
     let directory = TempDir::new().unwrap();
     let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
     apply_event(&first, ShopEvent::Import);
-    let mut proof = Arc::unwrap_or_clone(first.read_inventory_state().unwrap().verified);
+    let read_commit = || first.read_inventory_state().unwrap().verified.get_newest().signed.clone();
+    let earlier = read_commit();
     change_inventory(&first, |inventory| inventory.shops[0].group = "current".to_owned());
     let roll_back = take_snapshot(&directory);
     change_inventory(&first, |inventory| inventory.shops[0].group = "lost".to_owned());
-    proof.change_log = first.read_inventory_state().unwrap().verified.change_log.clone();
+    let proof = SignedCommit { record: read_commit().record, ..earlier };
+    let proof = Arc::new(proof.assume_signer(first.policy_key));
     roll_back();
-    second.write_inventory_proof(&proof).unwrap();
+    second.write_inventory_proof(&[proof], &Claims::new()).unwrap();
     assert_eq!(second.read_inventory().unwrap().shops[0].group, "current");
 }
 
@@ -645,7 +652,8 @@ fn proof_with_another_signature_revokes_nothing() {
     let other = Store { policy_key, ..open_store(&other_directory, "operator") };
     let revoke_key = |it: &mut Inventory| Ok(it.revoked_keys.insert(create_device_key(0)));
     other.update_inventory(&other_key, revoke_key).unwrap();
-    hub.write_inventory_proof(&other.read_inventory_state().unwrap().verified).unwrap();
+    let proof = other.read_inventory_state().unwrap().verified;
+    hub.write_inventory_proof(&proof.commits, &proof.claims).unwrap();
     assert_eq!(list_identities(&hub), [Identity::Enrolled(create_device_key(0))]);
 }
 
@@ -672,4 +680,115 @@ fn claim_is_refused_if_its_token_is_revoked_before_the_write() {
     let claim = Claim::new(&token_key, SecretKey::from_seed([3; 32]).derive_public_key());
     let error = hub.record_claim(&mut None, &claim, &[]).unwrap_err();
     assert_eq!(error.downcast_ref(), Some(&TokenRefusal::Unknown));
+}
+
+/// The keys that a gateway admits.
+fn list_admitted_keys(client: &Store) -> Vec<PublicKey> {
+    let roster = client.read_inventory_state().unwrap().verified.apply_claims().build_roster();
+    roster.unwrap().iter().map(|shop| shop.key).collect()
+}
+
+#[test]
+fn claim_of_a_replaced_token_suspends_its_shop_until_an_explicit_change() {
+    use ShopEvent::{Commit, Enroll, Import, IssueToken, Revoke};
+    // The event or the decision that follows the dispute, and the seeds of the admitted keys.
+    let cases: [(Option<ShopEvent>, Option<bool>, &[u8]); 6] = [
+        (Some(Commit), None, &[]),
+        (Some(IssueToken(4)), None, &[]),
+        (Some(Enroll(3)), None, &[3]),
+        (Some(Revoke), None, &[]),
+        (None, Some(true), &[2]),
+        (None, Some(false), &[1]),
+    ];
+    for (event, decision, seeds) in cases {
+        let directory = TempDir::new().unwrap();
+        let [operator, hub] = ["operator", "hub"].map(|it| open_store(&directory, it));
+        push_hub_policy(&operator);
+        for event in [Import, IssueToken(1), Enroll(1), IssueToken(2)] {
+            apply_event(&operator, event);
+        }
+        let earlier = hub.read_inventory_state().unwrap().verified;
+        apply_event(&operator, IssueToken(3));
+        present_claim(&hub, &earlier, 2);
+        assert_eq!(list_admitted_keys(&hub), []);
+        operator.rotate_key(&create_policy_key(), &SigningKey::from_seed([9; 32])).unwrap_err();
+
+        event.inspect(|event| apply_event(&operator, *event));
+        decision.inspect(|is_accepted| {
+            change_inventory(&operator, |it| it.resolve_dispute(0, *is_accepted).unwrap());
+        });
+        let expected = Vec::from_iter(seeds.iter().copied().map(create_device_key));
+        let is_disputed = matches!(event, Some(Commit | IssueToken(_)));
+        // A repetition of the proof changes nothing.
+        for _ in 0..2 {
+            for client in [&open_store(&directory, "new-hub"), &hub, &operator] {
+                assert_eq!(list_admitted_keys(client), expected, "{event:?} {decision:?}");
+                let disputes = client.read_inventory().unwrap().disputes;
+                assert_eq!(!disputes.is_empty(), is_disputed, "{event:?} {decision:?}");
+            }
+            present_claim(&hub, &earlier, 2);
+        }
+    }
+}
+
+/// Signs the inventory again with a sequence number that no clock reaches. Each later commit then has
+/// that of its newest parent plus 2, as when the operators' clocks are behind.
+fn commit_future_sequence(operator: &Store) {
+    let (verified, sequence) = (operator.read_inventory_state().unwrap().verified, u64::MAX / 2);
+    let newest = verified.get_newest();
+    let ancestry = Ancestry::from_parents(&[newest], sequence, false);
+    let key = (&create_policy_key(), KeyChain::default());
+    let signed =
+        SignedCommit::new(key, sequence, newest.get_inventory().clone(), &newest.times, &ancestry);
+    let stored = operator.read_stored_inventory(&mut operator.lock_cache()).unwrap();
+    assert!(operator.swap_inventory(&stored, &signed.unwrap(), Vec::new()).unwrap());
+}
+
+#[test]
+fn random_forks_converge_and_lose_no_import_or_revocation() {
+    for seed in 0..50 {
+        let mut rng = rand::rngs::StdRng::seed_from_u64(seed);
+        let directory = TempDir::new().unwrap();
+        let operators = ["first", "second", "third"].map(|it| open_store(&directory, it));
+        push_hub_policy(&operators[0]);
+        commit_shops(&operators[0], 4);
+        commit_future_sequence(&operators[0]);
+        let mut roll_back = take_snapshot(&directory);
+        let (mut added_names, mut revoked_indexes) = (Vec::new(), Vec::new());
+        for step in 0..12 {
+            let (operator, index) = (&operators[rng.random_range(0..3)], rng.random_range(0..4));
+            let name = format!("added-{step}");
+            match rng.random_range(0..4) {
+                0 => {
+                    change_inventory(operator, |it| it.revoke_shop(index));
+                    revoked_indexes.push(index);
+                }
+                1 => change_inventory(operator, |it| it.shops[index].group.clone_from(&name)),
+                2 => {
+                    let prefix = format!("10.{step}.0.0/24");
+                    change_inventory(operator, |it| add_shop(it, &name, &prefix, 100 + step));
+                    added_names.push(name);
+                }
+                _ => {
+                    roll_back();
+                    _ = fs::remove_file(directory.path().join("snapshot"));
+                    _ = operator.delete_inventory_proof();
+                    roll_back = take_snapshot(&directory);
+                }
+            }
+        }
+        operators.iter().for_each(|operator| drop(operator.read_inventory().unwrap()));
+        let expected = open_store(&directory, "new-hub").read_inventory().unwrap();
+        assert!(added_names.iter().all(|name| expected.find_index(name).is_ok()), "seed {seed}");
+        let is_revoked = |index: &usize| expected.shops[*index].identity == Identity::Revoked;
+        assert!(revoked_indexes.iter().all(is_revoked), "seed {seed}");
+        for operator in &operators {
+            assert_eq!(operator.read_inventory().unwrap(), expected, "seed {seed}");
+        }
+        change_inventory(&operators[0], |_| ());
+        for operator in &operators {
+            let verified = operator.read_inventory_state().unwrap().verified;
+            assert_eq!((verified.commits.len(), verified.build_inventory()), (1, expected.clone()));
+        }
+    }
 }

@@ -44,6 +44,22 @@ enum Command {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
+    /// End the suspension of disputed shops.
+    ///
+    /// A shop is disputed if a hub reports an enrollment with a token that you have replaced. Accept it
+    /// if the store was rolled back, and the key in `shops list --json` is your device's. Otherwise
+    /// reject it: the token has leaked, and a hub or a connector may be stolen.
+    #[command(group = clap::ArgGroup::new("decision").required(true))]
+    Resolve {
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
+        /// Enroll the disputed key, revoke the shop's previous one, and withdraw its token.
+        #[arg(long, group = "decision")]
+        accept: bool,
+        /// Keep the shop's previous key and its token.
+        #[arg(long, group = "decision")]
+        reject: bool,
+    },
     /// Issue one-time enrollment tokens. Each replaces its shop's previous token.
     Token {
         /// The shop whose token is printed.
@@ -79,6 +95,13 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 },
             )?;
             print_line(format_args!("revoked {}", names.join(", ")))
+        }
+        Command::Resolve { names, accept, .. } => {
+            operator.store.update_inventory(&operator.read_signing_key()?, |inventory| {
+                (names.iter())
+                    .try_for_each(|it| inventory.resolve_dispute(inventory.find_index(it)?, accept))
+            })?;
+            print_line(format_args!("resolved {}", names.join(", ")))
         }
         Command::Token { name, lifetime, .. } => issue_tokens(&operator, name.as_deref(), lifetime),
     }
@@ -123,20 +146,22 @@ fn import_shops(
 fn list_shops(operator: &Operator, json: bool) -> anyhow::Result<()> {
     let inventory = operator.store.read_inventory()?;
     let acknowledgements = operator.store.read_acknowledgements(&inventory.build_roster()?)?;
-    let entries = inventory.shops.iter().map(|shop| {
+    let entries = inventory.shops.iter().enumerate().map(|(index, shop)| {
+        let disputed_key = inventory.disputes.get(&index);
         let (state, key) = match shop.identity {
+            _ if disputed_key.is_some() => ("disputed", None),
             Identity::Pending => ("pending", None),
             Identity::Enrolled(key) => ("enrolled", Some(key)),
             Identity::Revoked => ("revoked", None),
         };
-        (shop, state, key, acknowledgements.get(&shop.name))
+        (shop, state, [key, disputed_key.copied()], acknowledgements.get(&shop.name))
     });
     if json {
-        let entries = entries.map(|(shop, state, key, version)| {
+        let entries = entries.map(|(shop, state, [key, disputed_key], version)| {
             let open_token = shop.token.filter(|token| !token.is_used);
             json!({
                 "name": shop.name, "group": shop.group, "state": state, "prefixes": shop.prefixes,
-                "key": key, "acknowledged": version,
+                "key": key, "disputed_key": disputed_key, "acknowledged": version,
                 "token_expires_at": open_token.map(|token| token.expires_at),
             })
         });

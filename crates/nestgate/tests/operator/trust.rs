@@ -12,9 +12,9 @@ use crate::store::{copy_files, has_shop_count};
 const INVENTORY_FILE: &str = "store/state/inventory";
 /// The bytes of an inventory's signature record with no rotation: format, chain, sequence, signature.
 const SIGNATURE_RECORD_BYTES: usize = 1 + 1 + 6 + 64;
-/// The log of changes that follows it, after one import: three parts, three runs, the history of
-/// tokens with two commits, and a signature.
-const LOG_RECORD_BYTES: usize = 1 + 3 * (1 + 1) + 3 * 8 + (4 + 2 * 6) + 64;
+/// The commit's record that follows it, after one import: the variant, the length, three parts with a
+/// run each, an ancestry of two commits, and a signature.
+const COMMIT_RECORD_BYTES: usize = 1 + 1 + 3 * (1 + 1) + 3 * 8 + (4 + (1 + 1) + (6 + 1 + 32)) + 64;
 
 fn read_bytes(fixture: &Fixture, name: &str) -> Vec<u8> {
     fs::read(fixture.get_path(name)).unwrap_or_default()
@@ -43,7 +43,7 @@ fn forged_unsigned_replayed_and_corrupt_inventories_change_no_shop() {
     for (content, cause) in [
         (read_bytes(&Fixture::new(""), INVENTORY_FILE), "the signature does not match"),
         (
-            replayed[..replayed.len() - SIGNATURE_RECORD_BYTES - LOG_RECORD_BYTES].to_vec(),
+            replayed[..replayed.len() - SIGNATURE_RECORD_BYTES - COMMIT_RECORD_BYTES].to_vec(),
             "it has no signature",
         ),
         (replayed[..40].to_vec(), "is corrupt"),

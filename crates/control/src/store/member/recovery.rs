@@ -74,7 +74,7 @@ impl EtcdMember {
             self.check_installation().context("the member cannot start; its data is unchanged")?;
         let is_first_start = !self.has_data()? && options.is_new_cluster;
         if is_first_start {
-            self.delete_salvaged_state()?;
+            self.delete_saved_state()?;
         }
         let joined_cluster =
             if is_first_start { None } else { self.wait_for_cluster(version, options, &lock)? };
@@ -117,7 +117,7 @@ impl EtcdMember {
         }
         // Members store that the promotion is committed only together with the next entry.
         let result = self.connect_to_member(self.addresses[self.index])?.commit_barrier();
-        let has_diverged = self.restore_salvaged_state()?;
+        let has_diverged = self.restore_saved_state()?;
         if let Err(error) = &result {
             // The stall counts only while the other members can write.
             peers.commit_barrier()?;
@@ -248,7 +248,7 @@ impl EtcdMember {
                 .context("restore a backup, or see `nestgate store run --help`")?;
             return Ok(None);
         }
-        self.salvage_state();
+        self.save_state();
         let peers = self.connect_to_peers()?;
         let quorum_size = self.get_quorum_size();
         let mut election_start = None;
@@ -306,7 +306,7 @@ impl EtcdMember {
     /// Returns whether it is a voter.
     fn update_peers(&self, peers: &EtcdBackend, is_data_usable: &mut bool) -> anyhow::Result<bool> {
         peers.commit_barrier()?;
-        *is_data_usable &= !self.restore_salvaged_state()?;
+        *is_data_usable &= !self.restore_saved_state()?;
         Ok(self.find_own_entry(&list_members(peers)?).is_some_and(|it| it["isLearner"] != true))
     }
 

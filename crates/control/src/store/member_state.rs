@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::backend::{Backend, Precondition};
-use super::claim::{Claims, merge_claims};
-use super::inventory_merge::ChangeLog;
+use super::chain::{Commit, CommitRecord, SignedCommit};
+use super::claim::{Claims, add_claims};
+use super::inventory_copy::CommitFields;
 use super::policies::HISTORY_PREFIX;
 use super::rollback::PROOF_KEY;
-use super::verified_inventory::VerifiedInventory;
 use super::{POLICY_KEY, Store, retry_swap};
 
 /// The most policy versions that are saved. If the store has lost more, it counts as restored.
@@ -21,13 +21,13 @@ const MAX_POLICY_COUNT: usize = 16;
 
 /// The signed state of one member's data.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct SalvagedState {
+pub(super) struct MemberState {
     /// The newest first.
     policies: Vec<Vec<u8>>,
-    inventory: Option<(VerifiedInventory, Option<ChangeLog>)>,
+    inventory: Option<(CommitFields, CommitRecord)>,
 }
 
-impl SalvagedState {
+impl MemberState {
     pub(super) fn read(backend: impl Backend + 'static) -> anyhow::Result<Self> {
         let store = open_unverified_store(backend);
         let mut policies = Vec::from_iter(store.find_policy()?);
@@ -36,15 +36,16 @@ impl SalvagedState {
         for version in earlier.take(MAX_POLICY_COUNT - 1) {
             policies.extend(store.find_superseded_policy(version)?);
         }
-        let mut inventory = store.read_unverified_inventory()?;
-        if let Some(inventory) = &mut inventory {
-            let claims = store.read_claims(&inventory.inventory)?;
-            inventory.claims = merge_claims(&inventory.inventory, &Claims::new(), &claims);
+        let mut inventory = None;
+        if let Some(commit) = store.read_unverified_commit()? {
+            let tokens = Vec::from_iter(commit.get_inventory().iter_unused_tokens());
+            let (stored_claims, mut claims) = (store.read_claims(&tokens)?, Claims::new());
+            add_claims(&mut claims, tokens, &stored_claims);
+            let signed = commit.signed;
+            inventory = Some(((signed.inventory, signed.signature, claims), signed.record));
         }
-        Ok(Self {
-            policies: policies.iter().map(|policy| policy.as_bytes().to_vec()).collect(),
-            inventory: inventory.map(|it| (it.clone(), it.change_log)),
-        })
+        let policies = policies.iter().map(|policy| policy.as_bytes().to_vec()).collect();
+        Ok(Self { policies, inventory })
     }
 
     /// Writes what the store lacks, and returns whether it lacked a commit. A repetition is harmless.
@@ -52,37 +53,33 @@ impl SalvagedState {
         let store = open_unverified_store(backend);
         let decode_policy = |bytes| SignedPolicy::from_bytes(bytes).ok();
         let policies = Vec::from_iter(self.policies.into_iter().filter_map(decode_policy));
-        let inventory = self.inventory.map(|(mut inventory, log)| {
-            inventory.change_log = log;
-            inventory
-        });
         // A gateway that gets the policy must find its inventory too.
-        let has_lost_inventory = inventory.map_or(Ok(false), |it| store.restore_inventory(&it))?;
+        let has_lost_inventory =
+            self.inventory.map_or(Ok(false), |it| store.restore_inventory(it))?;
         Ok(retry_swap(POLICY_KEY, || store.try_restore_policies(&policies))? || has_lost_inventory)
     }
 }
 
 impl Store {
-    /// The store's inventory without claims; `None` if it is damaged or has no signature.
-    fn read_unverified_inventory(&self) -> anyhow::Result<Option<VerifiedInventory>> {
-        let stored = self.read_stored_inventory(&mut self.lock_cache())?;
-        let Ok((inventory, Some(signature))) = stored.content else { return Ok(None) };
-        let mut inventory = VerifiedInventory::new(inventory, Some(signature));
-        inventory.change_log = stored.change_log;
-        Ok(Some(inventory))
+    /// `None` if the store's inventory is damaged or has no signature.
+    fn read_unverified_commit(&self) -> anyhow::Result<Option<Commit>> {
+        let signed = self.read_stored_inventory(&mut self.lock_cache())?.content.ok();
+        Ok(signed.filter(|it| it.signature.is_some()).map(|it| it.assume_signer(self.policy_key)))
     }
 
-    fn restore_inventory(&self, salvaged: &VerifiedInventory) -> anyhow::Result<bool> {
-        let current = self.read_unverified_inventory()?;
-        if let Some(current) = &current {
-            let stored_claims = self.read_claims(&current.inventory)?;
-            self.write_missing_claims(&current.inventory, &salvaged.claims, &stored_claims)?;
+    fn restore_inventory(&self, saved: (CommitFields, CommitRecord)) -> anyhow::Result<bool> {
+        let ((inventory, signature, claims), record) = saved;
+        let saved = SignedCommit { inventory, signature, record }.assume_signer(self.policy_key);
+        let current = self.read_unverified_commit()?;
+        if let Some(inventory) = current.as_ref().map(Commit::get_inventory) {
+            let stored_claims =
+                self.read_claims(&Vec::from_iter(inventory.iter_unused_tokens()))?;
+            self.write_missing_claims(inventory, &claims, &stored_claims)?;
         }
-        let is_lost =
-            current.is_none_or(|it| it.get_branch().lacks_commit(salvaged.get_sequence()));
+        let is_lost = current.is_none_or(|it| it != saved && !it.descends_from(&saved));
         if is_lost {
             warn!("restoring an inventory that the other members have lost");
-            self.write_inventory_proof(salvaged)?;
+            self.write_inventory_proof(&[saved.into()], &claims)?;
         }
         Ok(is_lost)
     }

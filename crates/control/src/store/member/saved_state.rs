@@ -15,7 +15,7 @@ use super::filter::{RequestFilter, SOCKET_NAME};
 use super::program::ChildProcess;
 use super::{EtcdMember, LOG_BYTES, build_client_config, delete_directory, get_free_bytes};
 use crate::store::etcd::EtcdBackend;
-use crate::store::salvage::SalvagedState;
+use crate::store::member_state::MemberState;
 use crate::store::{decode_record, encode_record, replace_file, split_record};
 
 /// Far above the time that etcd takes to replay its log.
@@ -25,10 +25,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 impl EtcdMember {
     /// Saves the signed state of the data, unless a state from an earlier start is still unrestored.
     /// A failure does not stop the member, because its data can be damaged or its disk nearly full.
-    pub(super) fn salvage_state(&self) {
+    pub(super) fn save_state(&self) {
         let (path, directory) =
-            (self.get_salvage_path(), self.get_data_directory().join("etcd.copy"));
-        let save_state = || {
+            (self.get_saved_state_path(), self.get_data_directory().join("etcd.copy"));
+        let write_state = || {
             delete_directory(&directory)?;
             if !path.exists() && self.has_data()? {
                 let result = self.read_copy(&directory);
@@ -39,31 +39,31 @@ impl EtcdMember {
             }
             anyhow::Ok(())
         };
-        if let Err(error) = save_state() {
+        if let Err(error) = write_state() {
             warn!("cannot check whether the other members have lost a change: {error:#}");
         }
     }
 
     /// Writes the saved changes that the cluster lacks. Returns whether this member's log conflicts
     /// with the cluster's: that lacked a commit, or has a lower term, so this member would be elected.
-    pub(super) fn restore_salvaged_state(&self) -> anyhow::Result<bool> {
-        let path = self.get_salvage_path();
+    pub(super) fn restore_saved_state(&self) -> anyhow::Result<bool> {
+        let path = self.get_saved_state_path();
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
-        let (state, rest) = split_record::<SalvagedState>(&bytes).unwrap_or_default();
+        let (state, rest) = split_record::<MemberState>(&bytes).unwrap_or_default();
         let (term, peers) = (decode_record::<u64>(rest).unwrap_or(0), self.connect_to_peers()?);
         let peer_term = peers.read_raft_term()?;
         if term > peer_term {
             warn!("the data has the Raft term {term}, and the other members only {peer_term}");
         }
         let has_diverged = state.restore(peers)? || term > peer_term;
-        self.delete_salvaged_state().map(|()| has_diverged)
+        self.delete_saved_state().map(|()| has_diverged)
     }
 
-    pub(super) fn delete_salvaged_state(&self) -> anyhow::Result<()> {
-        let path = self.get_salvage_path();
+    pub(super) fn delete_saved_state(&self) -> anyhow::Result<()> {
+        let path = self.get_saved_state_path();
         match fs::remove_file(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result.with_context(|| format!("cannot delete {}", path.display())),
@@ -71,7 +71,7 @@ impl EtcdMember {
     }
 
     /// Returns the signed state, and the Raft term.
-    fn read_copy(&self, directory: &Path) -> anyhow::Result<(SalvagedState, u64)> {
+    fn read_copy(&self, directory: &Path) -> anyhow::Result<(MemberState, u64)> {
         let mut files = Vec::new();
         for name in ["member/wal", "member/snap"] {
             DirBuilder::new().recursive(true).mode(0o700).create(directory.join(name))?;
@@ -112,7 +112,7 @@ impl EtcdMember {
                 let backend = EtcdBackend::new(&config)?;
                 // The copy has elected itself in the next term.
                 let term = backend.read_raft_term().map(|term| term.saturating_sub(1));
-                match term.and_then(|term| Ok((SalvagedState::read(backend)?, term))) {
+                match term.and_then(|term| Ok((MemberState::read(backend)?, term))) {
                     Err(_) if !is_late => {}
                     result => return result,
                 }
@@ -121,7 +121,7 @@ impl EtcdMember {
         }
     }
 
-    fn get_salvage_path(&self) -> PathBuf {
+    fn get_saved_state_path(&self) -> PathBuf {
         self.get_data_directory().join("salvaged")
     }
 }
