@@ -1,6 +1,6 @@
 # A replaced device returns after a rollback and a new token
 
-Script: `runbook-2`. This bug is open.
+Script: `runbook-2`. It was [fixed later](store-hash-chain.md#a-replaced-device-returned-runbook-2).
 
 ## Found by
 

@@ -35,6 +35,8 @@ each restore is impossible, because the members restore independently and must a
 
 ## What remains
 
+Both cases were [fixed later](store-hash-chain.md#the-members).
+
 A member with a higher term still wins if no other member answers at its start, as etcd answers nothing after a restart
 without a quorum (`restore-1`, open). It also wins if the copy is skipped for lack of space, or if the running member takes
 over 1 s to list the members. By the code, an equal term with a longer log is not detected either. A complete fix needs a
