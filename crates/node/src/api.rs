@@ -8,8 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use ipnet::IpNet;
 use nestgate_policy::{Policy, Roster, SignedPolicy};
+use nestgate_proxy::MAX_STREAM_SLICES;
 pub use nestgate_proxy::{
-    BURST_SOCKET_BUFFER, DEFAULT_MEMORY_LIMIT, INITIAL_SOCKET_BUFFER, ResourceBudget, Resources,
+    BURST_SOCKET_BUFFER, Confirmation, DEFAULT_MEMORY_LIMIT, INITIAL_SOCKET_BUFFER, ResourceBudget,
+    Resources,
 };
 use nestgate_tunnel::Batch;
 pub use nestgate_tunnel::{Arrival, PathAddress, PathTransport};
@@ -29,6 +31,12 @@ use crate::{DiagnosticMessage, Status, UplinkChange};
 pub trait Gateway: Any {
     /// Takes one UDP payload from a tunnel socket, and decrypts it in place.
     fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>);
+
+    /// Takes consecutive UDP payloads of one source, which receive offload has joined. All but the last
+    /// have `segment_size` bytes.
+    fn handle_batch(&mut self, now: Timestamp, batch: ReceivedPacket<'_>, segment_size: usize) {
+        batch.split_packets(segment_size).for_each(|packet| self.handle_packet(now, packet));
+    }
 
     /// Announces a packet that [`handle_packet`](Self::handle_packet) will get soon, so that the
     /// cache misses of a batch overlap. It has no other effect, and a driver may omit it.
@@ -128,6 +136,12 @@ impl<'a> ReceivedPacket<'a> {
         Self { socket, remote, transport: PathTransport::Udp, arrival: now.into(), bytes }
     }
 
+    pub(crate) fn split_packets(self, segment_size: usize) -> impl Iterator<Item = Self> {
+        let Self { socket, remote, transport, arrival, bytes } = self;
+        let packets = bytes.chunks_mut(segment_size);
+        packets.map(move |bytes| Self { socket, remote, transport, arrival, bytes })
+    }
+
     pub(crate) fn get_source(&self) -> PathAddress {
         PathAddress { socket: self.socket, remote: self.remote, transport: self.transport }
     }
@@ -175,6 +189,9 @@ pub enum Event {
     },
     /// [`crate::Edge::peek_stream`] has new bytes or the end of stream.
     StreamReadable(FlowHandle),
+    /// The driver calls [`crate::Edge::confirm_delivery`] with what is delivered now, and confirms the rest
+    /// of its writes as soon as they are. A report waits for the next `advance`.
+    ConfirmationRequested(FlowHandle),
     /// A byte that has not arrived yet is TCP urgent data. As in TCP, it replaces an earlier mark.
     StreamUrgent {
         /// The stream.
@@ -466,10 +483,17 @@ pub enum Refusal {
 /// Received bytes of a stream.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StreamView<'a> {
-    /// The bytes, in two consecutive slices.
-    pub slices: [&'a [u8]; 2],
+    /// The bytes in consecutive slices, followed by empty ones.
+    pub slices: [&'a [u8]; MAX_STREAM_SLICES],
     /// Whether the end of stream follows these bytes.
     pub finished: bool,
+}
+
+impl StreamView<'_> {
+    /// The number of bytes.
+    pub fn get_length(&self) -> usize {
+        self.slices.iter().map(|slice| slice.len()).sum()
+    }
 }
 
 /// Identifies one received datagram.

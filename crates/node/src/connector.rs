@@ -7,6 +7,7 @@ mod ownership;
 mod pool;
 mod pool_control;
 mod rebinding;
+mod receive;
 mod reporter;
 mod role;
 mod transit;
@@ -16,16 +17,15 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use nestgate_proxy::Side;
-use nestgate_wire::packet::{Packet, Priority};
-use nestgate_wire::{DropCause, DropCounters, GatewayId, MAX_PATHS, ResetReason, Role, Timestamp};
+use nestgate_wire::packet::Priority;
+use nestgate_wire::{DropCounters, GatewayId, MAX_PATHS, ResetReason, Role, Timestamp};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use self::compaction::Compaction;
-use self::downlink::{Downlink, LegReceiver, replay_signals};
+use self::downlink::{Downlink, replay_signals};
 use self::legs::{Leg, LegTable};
 use self::ownership::Ownership;
-use crate::bare_probe::encode_probe;
 use crate::dialer::{LocalIdentity, PortSchedule};
 use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, relay_packet};
 use crate::message::{Bottleneck, Message, ShopProfile};
@@ -115,42 +115,6 @@ impl Connector {
             *address = address.or(path.map(|path| path.get_address().remote.ip()));
         }
         hubs
-    }
-
-    fn receive_packet(
-        &mut self,
-        now: Timestamp,
-        received: ReceivedPacket<'_>,
-        realtime_admission: Result<(), DropCause>,
-    ) -> Result<(), DropCause> {
-        let packet = Packet::parse(received.bytes)?;
-        let Some((index, leg)) = self.hubs.find_recipient(&packet) else {
-            return self.handle_pool_packet(now, received);
-        };
-        let mut receiver = LegReceiver {
-            now,
-            leg: index,
-            hub: leg.dialer.hub,
-            condition: leg.condition,
-            realtime_admission,
-            limiter: &mut leg.limiter,
-            sessions: &mut self.sessions,
-            policy: &self.policy,
-            pool_messages: Vec::new(),
-            probes: Vec::new(),
-        };
-        leg.dialer.handle_packet(now, &self.identity, received, |_, item| {
-            if let Err(cause) = receiver.handle_item(item) {
-                self.drops.record(cause);
-            }
-        })?;
-        let LegReceiver { pool_messages, probes, .. } = receiver;
-        for (header, number) in probes {
-            let path = leg.dialer.get_path_mut(0).ok_or(DropCause::NoRoute)?;
-            path.send_relay(now, header, &encode_probe(number))?;
-        }
-        self.update_leg(now, index);
-        pool_messages.into_iter().try_for_each(|it| self.handle_pool_message(now, index, it))
     }
 
     /// Takes a leg's latest measurements. If its state has changed, so has that of its shops' paths.
@@ -316,10 +280,12 @@ fn is_signal_overdue(now: Timestamp, peer: &Peer<Downlink>) -> bool {
 
 impl Gateway for Connector {
     fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
-        let admission = self.worker_delay.admit_packet(now, &packet);
-        if let Err(cause) = self.receive_packet(now, packet, admission) {
-            self.drops.record(cause);
-        }
+        let length = packet.bytes.len();
+        self.receive_from_leg(now, packet, length);
+    }
+
+    fn handle_batch(&mut self, now: Timestamp, batch: ReceivedPacket<'_>, segment_size: usize) {
+        self.receive_batch(now, batch, segment_size);
     }
 
     fn handle_store_event(&mut self, now: Timestamp, event: StoreEvent) {

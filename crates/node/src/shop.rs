@@ -357,7 +357,7 @@ impl Shop {
                     .sessions
                     .find_index(header.peer)
                     .ok_or(DropCause::NoRoute)
-                    .map(|index| self.sessions.receive_packet(now, index, header, payload)),
+                    .map(|index| _ = self.sessions.receive_packet(now, index, header, payload)),
                 Received::Message(bytes) => {
                     Message::parse(bytes).map(|message| messages.push(message))
                 }

@@ -17,6 +17,8 @@ pub enum SessionEvent {
     Connected(FlowId, u8),
     /// A stream has new bytes, or its end.
     Readable(FlowId),
+    /// The owner now confirms what is delivered of a stream, after [`Confirmation::Deferred`](crate::Confirmation).
+    ConfirmationRequested(FlowId),
     /// The byte at this offset of a received stream is TCP urgent data.
     Urgent(FlowId, u64),
     /// A stream has write capacity again.

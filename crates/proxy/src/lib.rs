@@ -23,8 +23,10 @@ mod side;
 pub use datagram::{DatagramRefusal, ReceivedDatagram, UndeliveredDatagram};
 pub use event::SessionEvent;
 pub use flow::budget::{DEFAULT_MEMORY_LIMIT, Limit, ResourceBudget, Resources};
+pub use flow::readable::MAX_STREAM_SLICES;
 pub use flow::table::{
-    BURST_SOCKET_BUFFER, CompactionCursor, FlowTable, INITIAL_SOCKET_BUFFER, MAX_FLOWS,
+    BURST_SOCKET_BUFFER, CompactionCursor, Confirmation, FlowTable, INITIAL_SOCKET_BUFFER,
+    MAX_FLOWS,
 };
 pub use flow_descriptor::{FlowId, FlowOpening, FlowProfile, FlowSummary, RoutedOpening};
 pub use message::HubProbe;

@@ -173,7 +173,7 @@ fn read_streams(session: &mut Session, [delivered, refused]: &mut [Vec<Vec<u8>>;
             SessionEvent::Opened(flow, _) => session.flows.accept_flow(flow, PROFILE).unwrap(),
             SessionEvent::Readable(flow) => {
                 let (slices, _) = session.flows.peek_stream(flow).unwrap();
-                let length = slices[0].len() + slices[1].len();
+                let length = slices.iter().map(|slice| slice.len()).sum();
                 session.flows.consume_stream(flow, length);
                 total_length += length;
             }

@@ -339,6 +339,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
                 self.tcp.streams.schedule_flow(flow);
             }
+            Event::ConfirmationRequested(flow) => self.tcp.streams.confirm_deferred(edge, flow),
             Event::FlowClosed(record) => {
                 self.tcp.close_flow(edge, record.flow, record.end);
                 self.datagrams.close(record.flow);

@@ -347,6 +347,7 @@ impl EventSink<'_> {
             has_input |= matches!(
                 event,
                 Event::Datagram { .. }
+                    | Event::ConfirmationRequested(_)
                     | Event::FlowOpened { .. }
                     | Event::PassedPacket { .. }
                     | Event::LookupResumed(_)

@@ -6,9 +6,9 @@ use std::net::SocketAddr;
 
 use bytes::Buf;
 use nestgate_node::{
-    ConnectorSettings, DatagramId, DatagramOutcome, Edge, Event, FlowHandle, FlowRecord,
-    FlowRequest, Gateway, GatewaySettings, ReceivedPacket, Refusal, SessionStatus, ShopSettings,
-    Status, StoreEvent, StreamView, Transmit,
+    Confirmation, ConnectorSettings, DatagramId, DatagramOutcome, Edge, Event, FlowHandle,
+    FlowRecord, FlowRequest, Gateway, GatewaySettings, ReceivedPacket, Refusal, SessionStatus,
+    ShopSettings, Status, StoreEvent, StreamView, Transmit,
 };
 use nestgate_policy::{FlowDescriptor, SignedPolicy};
 use nestgate_wire::{
@@ -325,12 +325,17 @@ impl Edge for EdgeGateway {
 
     fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_> {
         self.get_flow(flow)
-            .map(|flow| StreamView { slices: [&flow.received, &[]], finished: flow.read_finished })
+            .map(|flow| {
+                let slices =
+                    std::array::from_fn(|it| if it == 0 { &flow.received[..] } else { &[] });
+                StreamView { slices, finished: flow.read_finished }
+            })
             .unwrap_or_default()
     }
 
-    fn consume_stream(&mut self, flow: FlowHandle, length: usize) {
+    fn consume_stream(&mut self, flow: FlowHandle, length: usize) -> Confirmation {
         self.update_flow(flow, |flow| flow.received.advance(length));
+        Confirmation::Immediate
     }
 
     fn confirm_delivery(&mut self, _: Timestamp, flow: FlowHandle, offset: u64, finished: bool) {

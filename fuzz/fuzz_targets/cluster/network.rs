@@ -176,7 +176,7 @@ impl Network {
                 let edge = &mut self.edges[index];
                 let view = edge.peek_stream(flow);
                 let (length, finished) =
-                    (view.slices[0].len() + view.slices[1].len(), view.finished);
+                    (view.get_length(), view.finished);
                 edge.consume_stream(flow, length);
                 let offset = self.delivered_bytes.entry((index, flow)).or_default();
                 *offset += length as u64;

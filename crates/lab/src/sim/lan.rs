@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_node::{DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, Refusal};
+use nestgate_node::{Confirmation, DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, Refusal};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, ResetReason, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 
@@ -155,6 +155,13 @@ impl Lan {
             Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
                 if let Some(&socket) = self.stream_sockets.get(&flow) {
                     self.sockets.mark_dirty(socket);
+                }
+            }
+            Event::ConfirmationRequested(flow) => {
+                let socket = self.stream_sockets.get(&flow);
+                if let Some(stream) = socket.and_then(|it| self.sockets.streams.get_mut(it)) {
+                    stream.is_confirmation_deferred = false;
+                    confirm_delivery(edge, now, flow, stream);
                 }
             }
             Event::FlowClosed(record) => {
@@ -333,31 +340,34 @@ fn forward_inbound(
     stream: &mut Stream,
 ) -> bool {
     let previous = (stream.inbound.len(), stream.is_inbound_finished);
-    loop {
-        let view = edge.peek_stream(flow);
-        let available = view.slices[0].len() + view.slices[1].len();
-        let length = available.min(INBOUND_BYTES - stream.inbound.len());
-        let first_length = length.min(view.slices[0].len());
-        stream.inbound.extend(&view.slices[0][..first_length]);
-        stream.inbound.extend(&view.slices[1][..length - first_length]);
-        stream.is_inbound_finished |= view.finished && length == available;
-        if length == 0 {
-            break;
-        }
-        edge.consume_stream(flow, length);
+    let view = edge.peek_stream(flow);
+    for slice in view.slices {
+        stream.inbound.extend(&slice[..slice.len().min(INBOUND_BYTES - stream.inbound.len())]);
+    }
+    let length = stream.inbound.len() - previous.0;
+    stream.is_inbound_finished |= view.finished && length == view.get_length();
+    if length > 0 {
+        stream.is_confirmation_deferred =
+            edge.consume_stream(flow, length) == Confirmation::Deferred;
     }
     if stream.is_closed_by_application && !stream.inbound.is_empty() {
         edge.abort_stream(now, flow, true);
         stream.reset();
         return false;
     }
+    if !stream.is_confirmation_deferred || stream.is_inbound_finished {
+        confirm_delivery(edge, now, flow, stream);
+    }
+    (stream.inbound.len(), stream.is_inbound_finished) != previous
+}
+
+fn confirm_delivery(edge: &mut dyn Edge, now: Timestamp, flow: FlowHandle, stream: &mut Stream) {
     let queued = stream.inbound.len().min(RECEIVE_QUEUE_BYTES);
     let is_finished = stream.is_inbound_finished && queued == stream.inbound.len();
     let delivered = (stream.read_bytes + queued as u64, is_finished);
     if std::mem::replace(&mut stream.confirmed, delivered) != delivered {
         edge.confirm_delivery(now, flow, delivered.0, delivered.1);
     }
-    (stream.inbound.len(), stream.is_inbound_finished) != previous
 }
 
 #[cfg(test)]

@@ -346,7 +346,8 @@ impl Node {
             while let Some(event) =
                 self.process.as_mut().and_then(|p| p.machine.get_gateway().poll_event())
             {
-                must_advance |= matches!(event, Event::Datagram { .. });
+                must_advance |=
+                    matches!(event, Event::Datagram { .. } | Event::ConfirmationRequested(_));
                 is_drained |= matches!(event, Event::Drained);
                 self.handle_event(local_now, event);
             }

@@ -63,6 +63,7 @@ pub(super) struct Stream {
     pub(super) read_bytes: u64,
     /// The arguments of the last `confirm_delivery`.
     pub(super) confirmed: (u64, bool),
+    pub(super) is_confirmation_deferred: bool,
 }
 
 /// A datagram from an application that the gateway has not read.

@@ -116,8 +116,9 @@ impl LegReceiver<'_> {
         }
         let index = self.find_session(header.peer)?;
         let Self { now, leg, condition, .. } = *self;
-        let peer = &mut self.sessions.peers[index];
         if nestgate_proxy::is_handshake_start(packet) {
+            self.restore_leg(index);
+            let peer = &mut self.sessions.peers[index];
             if peer.session.is_handshake_superseded(header.path, header.class, packet) {
                 return Err(DropCause::Replayed);
             }
@@ -129,7 +130,10 @@ impl LegReceiver<'_> {
             }
             peer.session.set_handshake_hub((peer.state.leg != Some(leg)).then_some(self.hub));
         }
-        self.sessions.receive_packet(now, index, header, packet);
+        if !self.sessions.receive_packet(now, index, header, packet) {
+            return Ok(());
+        }
+        self.restore_leg(index);
         let peer = &mut self.sessions.peers[index];
         if let Some(attachment) = peer.new_attachment.take() {
             // A shop sends a new attachment only through the hub that it names.
@@ -159,6 +163,7 @@ impl LegReceiver<'_> {
 
     fn handle_signal(&mut self, signal: DownlinkSignal) -> Result<(), DropCause> {
         let index = self.find_session(signal.shop)?;
+        self.restore_leg(index);
         let Self { now, leg, condition, .. } = *self;
         let (peer, path) = (&mut self.sessions.peers[index], usize::from(signal.path));
         peer.state.signalled_at = Some(now);
@@ -184,13 +189,16 @@ impl LegReceiver<'_> {
         Ok(())
     }
 
+    /// A policy can remove a leg and add it again, while the shop has no reason to attach anew.
+    fn restore_leg(&mut self, index: usize) {
+        let state = &mut self.sessions.peers[index].state;
+        if state.leg.is_none() && state.hub == Some(self.hub) {
+            state.leg = Some(self.leg);
+        }
+    }
+
     fn find_session(&mut self, shop: GatewayId) -> Result<usize, DropCause> {
         if let Some(index) = self.sessions.find_index(shop) {
-            // A policy can remove a leg and add it again, while the shop has no reason to attach anew.
-            let state = &mut self.sessions.peers[index].state;
-            if state.leg.is_none() && state.hub == Some(self.hub) {
-                state.leg = Some(self.leg);
-            }
             return Ok(index);
         }
         let record = self

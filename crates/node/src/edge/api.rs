@@ -11,8 +11,8 @@ use super::{EdgeState, HandoverError};
 #[cfg(doc)]
 use crate::Event;
 use crate::{
-    DatagramId, DatagramOutcome, FlowHandle, FlowRecord, FlowRequest, Gateway, PacketHeaders,
-    Refusal, ResourceBudget, StreamView,
+    Confirmation, DatagramId, DatagramOutcome, FlowHandle, FlowRecord, FlowRequest, Gateway,
+    PacketHeaders, Refusal, ResourceBudget, StreamView,
 };
 
 /// The application side of a shop or a connector.
@@ -127,11 +127,13 @@ pub trait Edge: Gateway {
         false
     }
 
-    /// The received bytes that are next in order.
+    /// The received bytes that are next in order. Those that a driver consumes before the next
+    /// [`advance`](Gateway::advance) are never copied.
     fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_>;
 
-    /// Removes `length` bytes that the driver has written to the application's socket.
-    fn consume_stream(&mut self, flow: FlowHandle, length: usize);
+    /// Removes `length` bytes that the driver has written to the application's socket. Returns whether
+    /// [`confirm_delivery`](Self::confirm_delivery) may wait for [`Event::ConfirmationRequested`].
+    fn consume_stream(&mut self, flow: FlowHandle, length: usize) -> Confirmation;
 
     /// Reports that the first `offset` bytes, and the end of stream if `finished`, are in the
     /// application host's receive queue. Only this acknowledges bytes to the sender.

@@ -132,11 +132,6 @@ impl<State> SessionTable<State> {
         self.flows.get(&flow).map(|&(index, id)| (&mut self.peers[index].session.flows, id))
     }
 
-    pub(crate) fn peek_stream(&self, flow: FlowHandle) -> Option<([&[u8]; 2], bool)> {
-        let (index, id) = *self.flows.get(&flow)?;
-        self.peers[index].session.flows.peek_stream(id)
-    }
-
     pub(crate) fn iter_flow_records(&self) -> impl Iterator<Item = FlowRecord> {
         self.peers.iter().flat_map(|(_, peer)| {
             let summaries = peer.session.flows.iter_summaries();
@@ -226,7 +221,13 @@ impl<State> SessionTable<State> {
                 self.record_stream_event(Timestamp::ZERO, flow, PaymentEvent::Connected);
                 Event::StreamConnected { flow, dscp }
             }
-            SessionEvent::Readable(id) => Event::StreamReadable(*peer.handles.get(&id)?),
+            SessionEvent::Readable(id) => {
+                self.receive_stage.record_readable(index, id);
+                Event::StreamReadable(*peer.handles.get(&id)?)
+            }
+            SessionEvent::ConfirmationRequested(id) => {
+                Event::ConfirmationRequested(*peer.handles.get(&id)?)
+            }
             SessionEvent::Urgent(id, offset) => {
                 Event::StreamUrgent { flow: *peer.handles.get(&id)?, offset }
             }

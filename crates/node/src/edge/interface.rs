@@ -14,8 +14,8 @@ use crate::authorization::FlowKey;
 use crate::payment_monitor::{Payload, PaymentEvent};
 use crate::policy_agent::PolicyAgent;
 use crate::{
-    DatagramId, DatagramOutcome, Edge, EdgeState, FlowHandle, FlowRecord, FlowRequest, Gateway,
-    HandoverError, PacketHeaders, Refusal, ResourceBudget, StreamView,
+    Confirmation, DatagramId, DatagramOutcome, Edge, EdgeState, FlowHandle, FlowRecord,
+    FlowRequest, Gateway, HandoverError, PacketHeaders, Refusal, ResourceBudget, StreamView,
 };
 
 /// What differs between a shop and a connector in the implementation of [`Edge`].
@@ -232,18 +232,15 @@ impl<Role: EdgeRole> Edge for Role {
     }
 
     fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_> {
-        let (slices, finished) = self.get_sessions().peek_stream(flow).unwrap_or_default();
-        StreamView { slices, finished }
+        self.get_sessions().peek_stream(flow).unwrap_or_default()
     }
 
-    fn consume_stream(&mut self, flow: FlowHandle, length: usize) {
+    fn consume_stream(&mut self, flow: FlowHandle, length: usize) -> Confirmation {
         if length > 0 {
             let event = PaymentEvent::Received(Payload { length, end_sequence: None });
             self.get_sessions_mut().record_stream_event(Timestamp::ZERO, flow, event);
         }
-        if let Some((flows, id)) = self.get_sessions_mut().find_flow_mut(flow) {
-            flows.consume_stream(id, length);
-        }
+        self.get_sessions_mut().consume_stream(flow, length)
     }
 
     fn confirm_delivery(&mut self, now: Timestamp, flow: FlowHandle, offset: u64, finished: bool) {

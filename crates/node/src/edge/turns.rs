@@ -53,9 +53,11 @@ impl<State> SessionTable<State> {
         self.run_send_stage(now, lowest_priority, &mut emit);
         self.turn_timers.discard_stale_timers();
         if lowest_priority == Priority::Elastic {
+            self.release_packets();
             self.calls.handle_timeout(now);
             self.refusals.advance(now);
             if now >= self.release_at {
+                self.receive_stage.remove_expired(now);
                 self.release_spare_capacity(now);
             }
         }

@@ -19,7 +19,7 @@ mod uplinks;
 
 use std::time::Duration;
 
-use nestgate_node::Refusal;
+use nestgate_node::{ReceivedPacket, Refusal};
 use nestgate_wire::packet::Packet as WirePacket;
 use nestgate_wire::{DropCounters, FlowEnd, ResetReason, Transport};
 
@@ -122,6 +122,22 @@ fn forged_replayed_and_truncated_packets_are_dropped_and_counted_by_every_role()
     }
     assert!(measure_goodput(&mut network, CONNECTORS[0], 2.0) > 0.8);
     assert!(!network.last_packets.keys().any(|route| route.1 == UNENROLLED_SHOP));
+}
+
+#[test]
+fn each_packet_of_a_mixed_batch_is_judged_by_itself() {
+    let mut network = start_upload();
+    let [own, foreign] = CONNECTORS.map(|it| network.last_packets[&(HUB, it)].bytes.clone());
+    network.run_for(0.5);
+    let size = own.len().min(foreign.len());
+    let (replayed, unknown, malformed) = (&own[..size], &foreign[..size], &vec![0; size][..]);
+    let mut bytes = [malformed, malformed, unknown, unknown, replayed, replayed, unknown].concat();
+    let (now, remote) = (network.now, "192.0.2.1:1".parse().unwrap());
+    let batch = ReceivedPacket::new(now, 0, remote, &mut bytes);
+    network.get_gateway(CONNECTORS[0]).handle_batch(now, batch, size);
+    let expected =
+        DropCounters { malformed: 2, unknown_peer: 3, replayed: 2, ..DropCounters::default() };
+    assert_eq!(network.get_drops(CONNECTORS[0]), expected);
 }
 
 #[test]

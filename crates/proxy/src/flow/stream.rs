@@ -2,13 +2,12 @@
 
 mod handover;
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::handover::StreamState;
 use crate::error::ProtocolError;
+use crate::flow::readable::ReadableBytes;
 use crate::flow::reassembler::Reassembler;
 use crate::flow::send_buffer::SendBuffer;
 use crate::flow_descriptor::FlowId;
@@ -37,16 +36,16 @@ pub(crate) struct Stream {
     pub(crate) is_scheduled: bool,
 
     reassembler: Reassembler,
-    /// Bytes in order that the driver has not consumed. It holds no memory while it is empty.
-    pub(crate) readable: VecDeque<u8>,
-    /// The capacity of the next `readable`: the next input is probably as large as the last one.
-    expected_length: usize,
+    /// Bytes in order that the driver has not consumed.
+    pub(crate) readable: ReadableBytes,
     /// All bytes held for the application, in order or not.
     held_length: usize,
     final_length: Option<u64>,
     pub(crate) delivered: Delivery,
     /// The value of `delivered` that the sender was last told.
     pub(crate) announced: Delivery,
+    /// Whether the next report first asks the driver what is delivered.
+    pub(crate) is_confirmation_deferred: bool,
 }
 
 impl Stream {
@@ -55,7 +54,7 @@ impl Stream {
     }
 
     pub(crate) fn get_consumed_offset(&self) -> u64 {
-        self.get_received_offset() - self.readable.len() as u64
+        self.get_received_offset() - self.readable.get_length() as u64
     }
 
     pub(crate) fn get_held_length(&self) -> usize {
@@ -64,7 +63,7 @@ impl Stream {
 
     /// The bytes of both buffers, and those that wait in the socket's send queue.
     pub(crate) fn get_memory(&self) -> usize {
-        let spare_capacity = self.readable.capacity() - self.readable.len();
+        let spare_capacity = self.readable.get_spare_capacity();
         let socket_length = (self.get_consumed_offset() - self.delivered.offset) as usize;
         self.send.get_length() + self.held_length + spare_capacity + socket_length
     }
@@ -97,10 +96,7 @@ impl Stream {
         if self.reassembler.get_piece_count() > MAX_PIECES {
             return Err(ProtocolError::TooManyPieces { limit: MAX_PIECES });
         }
-        let new_count = self.reassembler.insert(offset, data, |piece| {
-            self.readable.reserve(std::mem::take(&mut self.expected_length).max(piece.len()));
-            self.readable.extend(&piece[..]);
-        });
+        let new_count = self.reassembler.insert(offset, data, |it| self.readable.push_slice(it));
         self.held_length += new_count;
         Ok(new_count)
     }
@@ -119,13 +115,7 @@ impl Stream {
 
     /// Removes at most `length` readable bytes, and returns their number.
     pub(crate) fn consume(&mut self, length: usize) -> usize {
-        let length = length.min(self.readable.len());
-        self.readable.drain(..length);
-        if self.readable.is_empty() && length > 0 {
-            // The allocator gives this memory to the next flow with input, while it is still cached.
-            self.readable = VecDeque::new();
-            self.expected_length = length;
-        }
+        let length = self.readable.consume(length);
         self.held_length -= length;
         length
     }

@@ -30,6 +30,8 @@ pub use self::compaction::CompactionCursor;
 use self::deferral::DeferredMessages;
 pub(crate) use self::handover::FlowTableState;
 use self::isolation::OwnerState;
+pub use self::receive::Confirmation;
+use self::receive::DeferredConfirmations;
 use self::reopening::Reopening;
 use self::shedding::Shedding;
 use self::window::Window;
@@ -121,7 +123,8 @@ pub struct FlowTable {
     pub(crate) is_single_path: [bool; 4],
     /// The flows with deliveries that the peer has not been told, and their bytes.
     unannounced: Vec<FlowId>,
-    pub(crate) unannounced_bytes: u64,
+    unannounced_bytes: u64,
+    deferred_confirmations: DeferredConfirmations,
     /// The bytes in all send and receive buffers: now, at the last measurement of usage, and the
     /// most since then.
     buffered_bytes: usize,
@@ -158,6 +161,7 @@ impl FlowTable {
             is_single_path: [false; 4],
             unannounced: Vec::new(),
             unannounced_bytes: 0,
+            deferred_confirmations: DeferredConfirmations::default(),
             buffered_bytes: 0,
             measured_bytes: 0,
             peak_bytes: 0,

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
-use nestgate_wire::Timestamp;
+use nestgate_wire::{MAX_PATHS, Timestamp};
 
 /// The last byte of a segment. In a whole packet that byte is the subflow's generation, which
 /// never has this value.
@@ -24,24 +24,35 @@ pub(super) const MAX_SEGMENT_COUNT: u8 = 66;
 const PARTIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ID_DISTANCE: u8 = 64;
 
-/// Joins the segments that one session receives, in any order.
+/// Joins the segments that one session receives, in any order. A segment that continues the newest
+/// packet of its path touches one cache line of it.
 #[derive(Default)]
 pub struct SegmentJoiner {
-    /// Oldest first.
-    packets: Vec<PartialPacket>,
+    newest: [Option<PartialPacket>; MAX_PATHS],
+    /// The other incomplete packets, oldest first.
+    overtaken: Vec<PartialPacket>,
 }
 
+#[repr(align(64))]
 struct PartialPacket {
+    key: PacketKey,
+    next_index: u8,
+    expires_at: Timestamp,
+    /// The segments before `next_index`.
+    bytes: BytesMut,
+    early_segments: Option<Box<EarlySegments>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct PacketKey {
     path: u8,
     id: u8,
     segment_count: u8,
-    next_index: u8,
-    updated_at: Timestamp,
-    /// The segments before `next_index`.
-    bytes: BytesMut,
-    /// The segments that have overtaken an earlier one, with their indexes.
-    early_segments: Vec<(u8, Box<[u8]>)>,
 }
+
+/// The segments that have overtaken an earlier one of their packet, with their indexes.
+#[derive(Default)]
+struct EarlySegments(Vec<(u8, Box<[u8]>)>);
 
 impl SegmentJoiner {
     /// Takes the payload of a relay frame from `path`. Returns the packet that it is or completes,
@@ -53,61 +64,69 @@ impl SegmentJoiner {
         if index >= segment_count || segment_count > MAX_SEGMENT_COUNT {
             return None;
         }
-        let path = path as u8;
-        let position = self.packets.iter().rposition(|packet| {
-            (packet.path, packet.id, packet.segment_count) == (path, id, segment_count)
-                && now - packet.updated_at < PARTIAL_TIMEOUT
-        });
-        let position = position.unwrap_or_else(|| {
-            self.remove_stale_packets(now, path, id);
-            self.packets.push(PartialPacket {
-                path,
-                id,
-                segment_count,
-                next_index: 0,
-                updated_at: now,
-                bytes: BytesMut::with_capacity(usize::from(segment_count) * data.len()),
-                early_segments: Vec::new(),
-            });
-            self.packets.len() - 1
-        });
-        let packet = &mut self.packets[position];
-        packet.updated_at = now;
-        packet.add_segment(index, data);
-        (packet.next_index == segment_count).then(|| self.packets.remove(position).bytes)
+        let key = PacketKey { path: path as u8, id, segment_count };
+        let is_match = |packet: &PartialPacket| packet.key == key && now < packet.expires_at;
+        if !self.newest[path].as_ref().is_some_and(is_match) {
+            let packet = match self.overtaken.iter().rposition(is_match) {
+                Some(position) => self.overtaken.remove(position),
+                None => PartialPacket::new(key, data.len()),
+            };
+            self.overtaken.extend(self.newest[path].replace(packet));
+            self.remove_stale_packets(now, key);
+        }
+        let packet = self.newest[path].take_if(|packet| packet.add_segment(now, index, data));
+        packet.map(|packet| packet.bytes)
     }
 
-    /// Makes room for the packet with `id` on `path`.
-    fn remove_stale_packets(&mut self, now: Timestamp, path: u8, id: u8) {
-        self.packets.retain(|packet| {
-            let distance = (id.wrapping_sub(packet.id) as i8).unsigned_abs();
-            now - packet.updated_at < PARTIAL_TIMEOUT
-                && (packet.path != path || distance < MAX_ID_DISTANCE)
+    /// Frees the packets that have expired. Otherwise only a later packet does.
+    pub fn remove_expired(&mut self, now: Timestamp) {
+        self.newest.iter_mut().for_each(|it| drop(it.take_if(|packet| now >= packet.expires_at)));
+        self.overtaken.retain(|packet| now < packet.expires_at);
+    }
+
+    /// Call it when the packet with `newest` has become the newest of its path.
+    fn remove_stale_packets(&mut self, now: Timestamp, newest: PacketKey) {
+        self.overtaken.retain(|PartialPacket { key, expires_at, .. }| {
+            let distance = (newest.id.wrapping_sub(key.id) as i8).unsigned_abs();
+            now < *expires_at && (key.path != newest.path || distance < MAX_ID_DISTANCE)
         });
-        if self.packets.len() == MAX_PARTIAL_PACKETS {
-            self.packets.remove(0);
+        if self.overtaken.len() > MAX_PARTIAL_PACKETS - MAX_PATHS {
+            self.overtaken.remove(0);
         }
     }
 }
 
 impl PartialPacket {
-    fn add_segment(&mut self, index: u8, data: &[u8]) {
-        if index != self.next_index {
-            if index > self.next_index && self.find_early_segment(index).is_none() {
-                self.early_segments.push((index, data.into()));
-            }
-            return;
-        }
-        self.bytes.extend_from_slice(data);
-        self.next_index += 1;
-        while let Some(position) = self.find_early_segment(self.next_index) {
-            self.bytes.extend_from_slice(&self.early_segments.swap_remove(position).1);
-            self.next_index += 1;
-        }
+    fn new(key: PacketKey, data_length: usize) -> Self {
+        let bytes = BytesMut::with_capacity(usize::from(key.segment_count) * data_length);
+        Self { key, next_index: 0, expires_at: Timestamp::ZERO, bytes, early_segments: None }
     }
 
-    fn find_early_segment(&self, index: u8) -> Option<usize> {
-        self.early_segments.iter().position(|(other, _)| *other == index)
+    /// Returns whether the packet is complete.
+    fn add_segment(&mut self, now: Timestamp, index: u8, data: &[u8]) -> bool {
+        self.expires_at = now + PARTIAL_TIMEOUT;
+        if index == self.next_index {
+            self.bytes.extend_from_slice(data);
+            self.next_index += 1;
+            while let Some(early) = &mut self.early_segments
+                && let Some(position) = early.find_segment(self.next_index)
+            {
+                self.bytes.extend_from_slice(&early.0.swap_remove(position).1);
+                self.next_index += 1;
+            }
+        } else if index > self.next_index {
+            let early = self.early_segments.get_or_insert_default();
+            if early.find_segment(index).is_none() {
+                early.0.push((index, data.into()));
+            }
+        }
+        self.next_index == self.key.segment_count
+    }
+}
+
+impl EarlySegments {
+    fn find_segment(&self, index: u8) -> Option<usize> {
+        self.0.iter().position(|(other, _)| *other == index)
     }
 }
 
@@ -127,6 +146,10 @@ mod tests {
             segmented.emit_segments(2, |segment| segments.push(segment.to_vec()));
         }
         segments
+    }
+
+    fn count_packets(joiner: &SegmentJoiner) -> usize {
+        joiner.newest.iter().flatten().count() + joiner.overtaken.len()
     }
 
     /// Packets with their paths and identifiers. Two share an identifier.
@@ -151,17 +174,30 @@ mod tests {
                 .collect();
             joined.sort();
             prop_assert_eq!(joined, list_packets().map(|(.., packet)| packet));
-            prop_assert!(joiner.packets.is_empty());
+            prop_assert_eq!(count_packets(&joiner), 0);
         }
 
         #[test]
         fn arbitrary_trailers_keep_the_memory_bounded(trailers in prop::collection::vec(any::<[u8; 3]>(), 0..500)) {
             let mut joiner = SegmentJoiner::default();
             for [id, index, count] in trailers {
-                joiner.insert(Timestamp::ZERO, 0, &[1, id % 32, index, count, SEGMENT_MARKER]);
-                prop_assert!(joiner.packets.len() <= MAX_PARTIAL_PACKETS);
+                joiner.insert(Timestamp::ZERO, usize::from(id / 64), &[1, id % 32, index, count, SEGMENT_MARKER]);
+                prop_assert!(count_packets(&joiner) <= MAX_PARTIAL_PACKETS);
             }
         }
+    }
+
+    #[test]
+    fn incomplete_packets_of_a_silent_session_are_freed() {
+        let mut joiner = SegmentJoiner::default();
+        for id in [0, 1] {
+            joiner.insert(Timestamp::ZERO, 0, &split_packet(id, &[1; 20])[0]);
+        }
+        let counts = [PARTIAL_TIMEOUT / 2, PARTIAL_TIMEOUT].map(|elapsed| {
+            joiner.remove_expired(Timestamp::ZERO + elapsed);
+            count_packets(&joiner)
+        });
+        assert_eq!(counts, [2, 0]);
     }
 
     #[test]

@@ -119,6 +119,9 @@ impl Session {
         if self.subflows.get_usable(index).is_some_and(|subflow| subflow.has_unsent_finished()) {
             return now;
         }
+        if self.flows.request_confirmations() {
+            return now;
+        }
         self.flows.announce_deliveries();
         let report = Report {
             clock: self.datagrams.peer_clock.read_micros(now),
@@ -150,7 +153,9 @@ impl Session {
         let Some(reported_at) = self.peer.reported_at else { return Timestamp::ZERO };
         let interval = if self.peer.receipts.is_full() || self.peer.routed_receipts.is_full() {
             Duration::ZERO
-        } else if self.peer.unreported_bytes.max(self.flows.unannounced_bytes) >= REPORT_BYTES {
+        } else if self.peer.unreported_bytes.max(self.flows.count_unannounced_bytes())
+            >= REPORT_BYTES
+        {
             MIN_REPORT_INTERVAL
         } else if self.is_attachment_unconfirmed {
             ATTACH_INTERVAL

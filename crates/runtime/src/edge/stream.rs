@@ -144,6 +144,8 @@ struct Stream {
     /// Sequence numbers written and confirmed. As in TCP, the end of stream counts as one.
     written: u64,
     confirmed: u64,
+    /// Whether `confirmed` waits for [`Streams::confirm_deferred`].
+    is_confirmation_deferred: bool,
     read_timer: ReadTimer,
     /// The time of this stream's valid entry in `timers`.
     timer: Option<Timestamp>,
@@ -207,6 +209,7 @@ impl Streams {
             has_closed_first: false,
             written: 0,
             confirmed: 0,
+            is_confirmation_deferred: false,
             read_timer: ReadTimer::default(),
             timer: None,
             confirm_interval: CONFIRM_INTERVALS[0],
@@ -327,6 +330,17 @@ impl Streams {
     pub(super) fn schedule_flow(&mut self, flow: FlowHandle) {
         if let Some(&index) = self.indexes.get(&flow) {
             self.schedule_stream(index);
+        }
+    }
+
+    /// Confirms what is delivered of a stream whose confirmation was deferred. Its timer confirms the rest.
+    pub(super) fn confirm_deferred(&mut self, edge: &mut impl Edge, flow: FlowHandle) {
+        let Some(&index) = self.indexes.get(&flow) else { return };
+        let stream = &mut self.streams[index];
+        if std::mem::take(&mut stream.is_confirmation_deferred) {
+            let now = get_time();
+            stream.confirm_delivery(edge, now, u64::MAX);
+            self.arm_timer(now, index);
         }
     }
 
@@ -451,12 +465,21 @@ impl Streams {
                 return self.close(flow, None);
             }
         }
-        let confirm_at = (stream.confirmed < stream.written).then(|| now + stream.confirm_interval);
-        let read_at =
-            Some(stream.read_timer.get_read_time()).filter(|&it| stream.is_readable && now < it);
         if stream.is_queued {
             self.backlogged.push_back(index);
-        } else if let Some(time) = confirm_at.into_iter().chain(read_at).min()
+        } else {
+            self.arm_timer(now, index);
+        }
+    }
+
+    /// Gives a stream a turn at its next check of delivery, or at its postponed read.
+    fn arm_timer(&mut self, now: Timestamp, index: usize) {
+        let stream = &mut self.streams[index];
+        let confirm_at = (stream.confirmed < stream.written && !stream.is_confirmation_deferred)
+            .then(|| now + stream.confirm_interval);
+        let read_at =
+            Some(stream.read_timer.get_read_time()).filter(|&it| stream.is_readable && now < it);
+        if let Some(time) = confirm_at.into_iter().chain(read_at).min()
             && stream.timer.is_none_or(|armed_for| time < armed_for)
         {
             stream.timer = Some(time);

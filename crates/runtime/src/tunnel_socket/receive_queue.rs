@@ -160,13 +160,8 @@ impl ReceiveQueue {
                 .local
                 .map_or(source.binding_index, |local| local_addresses.assign_socket_index(local));
             let realtime_count = gateway.get_realtime_packet_count();
-            for bytes in payload.chunks_mut(received.segment_size) {
-                let packet = ReceivedPacket {
-                    arrival,
-                    ..ReceivedPacket::new(now, socket, received.remote, bytes)
-                };
-                gateway.handle_packet(now, packet);
-            }
+            let packets = ReceivedPacket::new(now, socket, received.remote, payload);
+            gateway.handle_batch(now, ReceivedPacket { arrival, ..packets }, received.segment_size);
             if gateway.get_realtime_packet_count() != realtime_count {
                 residence::record_arrival(received.wall_nanos);
             }

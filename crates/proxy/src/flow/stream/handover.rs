@@ -41,7 +41,7 @@ impl Stream {
     pub(crate) fn export_state(&self) -> StreamState {
         let mut unacknowledged = Vec::with_capacity(self.send.get_length());
         self.send.copy_range(self.send.get_start()..self.send.get_end(), &mut unacknowledged);
-        let readable = <[_; 2]>::from(self.readable.as_slices()).concat();
+        let readable = self.readable.get_slices().concat();
         let pieces = self.reassembler.iter_pieces();
         StreamState {
             unacknowledged: Piece { offset: self.send.get_start(), bytes: unacknowledged.into() },
@@ -70,7 +70,6 @@ impl From<StreamState> for Stream {
             SendBuffer::from_parts(unacknowledged.offset, &unacknowledged.bytes, state.unsent);
         send.restore_withheld(state.withheld_length.unwrap_or(0));
         Self {
-            expected_length: 0,
             send,
             is_send_finished: state.is_send_finished,
             is_finish_acknowledged: state.is_finish_acknowledged,
@@ -81,6 +80,7 @@ impl From<StreamState> for Stream {
             final_length: state.final_length,
             delivered: state.delivered,
             announced: state.announced,
+            is_confirmation_deferred: false,
         }
     }
 }

@@ -9,6 +9,7 @@ use nestgate_wire::{ResetReason, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::FlowTable;
+use crate::event::SessionEvent;
 use crate::flow_descriptor::FlowId;
 use crate::message::ControlMessage;
 
@@ -67,6 +68,9 @@ impl FlowTable {
                 written_length: flow.stream.send.get_end(),
                 is_forwarded: false,
             });
+            if flow.stream.is_confirmation_deferred {
+                self.events.push_back(SessionEvent::ConfirmationRequested(id));
+            }
             self.complete_abort(id);
         }
     }

@@ -16,7 +16,10 @@ impl FlowTable {
             let bytes = self.control.readable.make_contiguous();
             let (message, rest) = match split_record(bytes) {
                 Ok(record) => record,
-                Err(RecordError::Incomplete) => return Ok(()),
+                Err(RecordError::Incomplete) => {
+                    self.control.readable.release_packets();
+                    return Ok(());
+                }
                 Err(RecordError::TooLong) => {
                     return Err(ProtocolError::Malformed("control message"));
                 }
@@ -49,7 +52,7 @@ impl FlowTable {
                 }
                 flow.opening = Some(opening);
                 self.events.push_back(SessionEvent::Opened(id, opening));
-                if !flow.stream.readable.is_empty() {
+                if flow.stream.readable.get_length() > 0 {
                     self.events.push_back(SessionEvent::Readable(id));
                 }
             }
@@ -115,10 +118,6 @@ impl FlowTable {
             }
         }
         Ok(())
-    }
-
-    pub(crate) fn has_unannounced_deliveries(&self) -> bool {
-        !self.unannounced.is_empty()
     }
 
     /// Queues an acknowledgement for every flow with new deliveries.

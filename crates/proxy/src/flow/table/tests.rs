@@ -600,3 +600,62 @@ fn idle_streams_of_an_earlier_release_are_neither_evicted_nor_in_the_way() {
         }
     }
 }
+
+/// Opens a stream of `class`, whose first 100 bytes the connector's driver writes to its socket.
+fn consume_first_bytes(pair: &mut Pair, class: Class) -> (FlowId, Confirmation) {
+    let id = open_stream(&mut pair.tables[SHOP], 1, class).unwrap();
+    pair.tables[SHOP].write_stream(id, &[7; 100]);
+    pair.exchange();
+    pair.tables[CONNECTOR].set_profile(id, create_profile(class));
+    (id, pair.tables[CONNECTOR].consume_stream(id, 100))
+}
+
+#[test]
+fn report_waits_once_for_deferred_confirmations_and_acknowledges_only_confirmed_bytes() {
+    let mut pair = Pair::new();
+    assert_eq!(consume_first_bytes(&mut pair, Class::Payment).1, Confirmation::Immediate);
+    assert!(!pair.tables[CONNECTOR].request_confirmations());
+    let (id, confirmation) = consume_first_bytes(&mut pair, Class::Video);
+    assert_eq!(confirmation, Confirmation::Deferred);
+    pair.tables[SHOP].write_stream(id, &[7; 50]);
+    pair.exchange();
+    assert_eq!(pair.tables[SHOP].get_acknowledged_length(id), Some(0));
+
+    let table = &mut pair.tables[CONNECTOR];
+    assert!(table.has_unannounced_deliveries() && table.request_confirmations());
+    assert_eq!(Vec::from_iter(table.events.drain(..)), [SessionEvent::ConfirmationRequested(id)]);
+    table.confirm_delivery(id, 60, false);
+    // A further write does not postpone that report again, and the next report asks for it.
+    table.consume_stream(id, 50);
+    assert_eq!([(); 2].map(|()| table.request_confirmations()), [false, true]);
+    pair.exchange();
+    assert_eq!(pair.tables[SHOP].get_acknowledged_length(id), Some(60));
+}
+
+#[test]
+fn reset_of_the_sender_requests_a_deferred_confirmation_at_once() {
+    let mut pair = Pair::new();
+    let (id, _) = consume_first_bytes(&mut pair, Class::Bulk);
+    let table = &mut pair.tables[CONNECTOR];
+    table.handle_abort(pair.now, id, Some(200));
+    assert_eq!(table.events.pop_front(), Some(SessionEvent::ConfirmationRequested(id)));
+    table.receive_chunk(pair.now, id, 100, vec![7; 100].into()).unwrap();
+    assert_eq!(table.consume_stream(id, 100), Confirmation::Immediate);
+}
+
+#[test]
+fn bytes_that_no_driver_reads_do_not_keep_their_packet() {
+    let mut pair = Pair::new();
+    let (open_id, _) = consume_first_bytes(&mut pair, Class::Bulk);
+    let (table, packet) = (&mut pair.tables[CONNECTOR], bytes::Bytes::from(vec![100; 1000]));
+    // A flow without its opening, a chunk behind a gap, and the start of a control message.
+    let control_offset = table.control.get_received_offset();
+    for (id, offset) in [(FlowId(100), 0), (open_id, 200), (FlowId::CONTROL, control_offset)] {
+        table.receive_chunk(pair.now, id, offset, packet.slice(..10)).unwrap();
+        assert!(packet.is_unique(), "{id:?}");
+    }
+    table.receive_chunk(pair.now, open_id, 100, packet.slice(..10)).unwrap();
+    assert!(!packet.is_unique());
+    table.release_packets(open_id);
+    assert!(packet.is_unique());
+}

@@ -3,7 +3,7 @@
 use std::io::{self, IoSlice};
 use std::net::Shutdown;
 
-use nestgate_node::Edge;
+use nestgate_node::{Confirmation, Edge};
 use nestgate_wire::Timestamp;
 use tracing::debug;
 
@@ -53,8 +53,11 @@ impl Stream {
             self.is_readable = true;
             self.needs_full_drain = true;
             self.is_input_closed = true;
+            self.is_confirmation_deferred = false;
         }
-        self.confirm_delivery(edge, now, confirmation_limit);
+        if !self.is_confirmation_deferred {
+            self.confirm_delivery(edge, now, confirmation_limit);
+        }
         self.read_from_application(edge, now, buffer, moderator) || has_more_output
     }
 
@@ -85,24 +88,28 @@ impl Stream {
             return Ok(false);
         }
         let view = edge.peek_stream(self.flow);
-        let [first, second] = view.slices;
-        let (is_finished, remaining) = (view.finished, first.len() + second.len());
+        let (is_finished, remaining) = (view.finished, view.get_length());
         if remaining > 0 && self.is_writable {
-            let (max_length, flags) =
+            let (mut max_length, flags) =
                 match urgent_offset.and_then(|offset| offset.checked_sub(self.written)) {
                     Some(0) => (1, libc::MSG_OOB),
                     distance => (distance.unwrap_or(u64::MAX).min(TURN_SIZE as u64) as usize, 0),
                 };
-            let first = &first[..first.len().min(max_length)];
-            let second = &second[..second.len().min(max_length - first.len())];
-            let slices = [IoSlice::new(first), IoSlice::new(second)];
-            match self.socket.send_vectored_with_flags(&slices, flags | libc::MSG_NOSIGNAL) {
+            let slices = view.slices.map(|slice| {
+                let length = slice.len().min(max_length);
+                max_length -= length;
+                IoSlice::new(&slice[..length])
+            });
+            let flags = flags | libc::MSG_NOSIGNAL;
+            // `send` spares the kernel the import of a header and a vector.
+            let result = match &slices[..slices.partition_point(|slice| !slice.is_empty())] {
+                [slice] => self.socket.send_with_flags(slice, flags),
+                slices => self.socket.send_vectored_with_flags(slices, flags),
+            };
+            match result {
                 Ok(length) => {
-                    edge.consume_stream(self.flow, length);
-                    self.add_written(length);
-                    // Consuming can expose further bytes without an event.
-                    let view = edge.peek_stream(self.flow);
-                    return Ok(view.finished || view.slices.iter().any(|slice| !slice.is_empty()));
+                    self.add_written(length, edge.consume_stream(self.flow, length));
+                    return Ok(is_finished || length < remaining);
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_writable = false,
                 Err(error) => return Err(error),
@@ -112,12 +119,15 @@ impl Stream {
             self.socket.shutdown(Shutdown::Write)?;
             self.has_written_end = true;
             self.has_closed_first = !self.is_input_closed;
-            self.add_written(1);
+            self.add_written(1, Confirmation::Immediate);
         }
         Ok(false)
     }
 
-    fn add_written(&mut self, length: usize) {
+    fn add_written(&mut self, length: usize, confirmation: Confirmation) {
+        // The confirmations of a transit stream come from its second flow, at their own times.
+        self.is_confirmation_deferred =
+            confirmation == Confirmation::Deferred && self.transit.is_none();
         self.written += length as u64;
         self.read_timer.cancel();
         self.confirm_interval = CONFIRM_INTERVALS[0];
@@ -125,7 +135,7 @@ impl Stream {
 
     /// Confirms what the application's host has acknowledged. A returned `write` is not enough:
     /// the bytes would be lost with this process.
-    fn confirm_delivery(&mut self, edge: &mut impl Edge, now: Timestamp, limit: u64) {
+    pub(super) fn confirm_delivery(&mut self, edge: &mut impl Edge, now: Timestamp, limit: u64) {
         if self.confirmed == self.written {
             return;
         }
