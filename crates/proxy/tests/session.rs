@@ -784,3 +784,38 @@ fn small_transfer_avoids_a_faster_path_that_is_less_preferred() {
         assert_eq!(uses_faster_path.get(), !is_less_preferred);
     }
 }
+
+#[test]
+fn clock_sample_keeps_its_path_while_the_report_waits_for_confirmations() {
+    let mut pair = Pair::new();
+    let usable = [[false, true, false, false]; 4];
+    let routes = Routes {
+        control: Some(1),
+        pinned: [Some(1); 4],
+        usable,
+        realtime_capable: [true; MAX_PATHS],
+        ..Routes::default()
+    };
+    pair.sessions.iter_mut().for_each(|session| session.set_routes(routes));
+    let profile = FlowProfile { class: Class::Voice, realtime: true, ..PROFILE };
+    let call = pair.sessions[SHOP]
+        .flows
+        .open_flow(pair.now, make_opening(Transport::Udp), profile)
+        .unwrap();
+    let upload = pair.open_flow(SHOP, Transport::Tcp, Class::Bulk);
+    pair.run_for(500, |_, _| false);
+    let sample_count = Cell::new(0);
+    for step in 0..40 {
+        let (shop, now) = (&mut pair.sessions[SHOP], pair.now);
+        shop.flows.write_stream(upload, &[7; 100]);
+        if step == 20 {
+            // It arrives close to its deadline.
+            shop.send_datagram(now, call, now - Duration::from_millis(100), 0, &[0; 100]).unwrap();
+        }
+        pair.run_for(5, |end, packet| {
+            sample_count.update(|it| it + usize::from(end == CONNECTOR && packet.path == 0));
+            false
+        });
+    }
+    assert_eq!(sample_count.get(), 1);
+}

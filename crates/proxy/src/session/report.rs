@@ -109,6 +109,9 @@ impl Session {
         if now < report_at {
             return report_at;
         }
+        if self.flows.request_confirmations() {
+            return now;
+        }
         let preferred = self.peer.clock_sample_path.take().into_iter().chain(self.routes.control);
         let working = (0..MAX_PATHS).filter(|&path| self.paths[path].controller.signal.is_up());
         let index = preferred
@@ -117,9 +120,6 @@ impl Session {
             .find(|&index| self.subflows.is_usable(index));
         let Some(index) = index else { return Timestamp::MAX };
         if self.subflows.get_usable(index).is_some_and(|subflow| subflow.has_unsent_finished()) {
-            return now;
-        }
-        if self.flows.request_confirmations() {
             return now;
         }
         self.flows.announce_deliveries();
