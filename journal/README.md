@@ -72,6 +72,10 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [connector-pools](connector-pools.md) | finding the connector of a flow | |
 | [segmentation](segmentation.md) | replies, segments and flows between shops | |
 | [fail-closed](fail-closed.md) | uplink routes, the guard, rules within a shop, and undoing an upgrade | |
+| [gateway-addresses](gateway-addresses.md) | access rules for the gateway's addresses in other LANs | |
+| [kernel-tables](kernel-tables.md) | each device's share of the connection tracking and neighbor tables | |
+| [user-namespaces](user-namespaces.md) | large nftables transactions, and telling damage from other programs' updates | |
+| [configured-prefixes](configured-prefixes.md) | what `prefixes` cover, and what a host cannot know at boot | |
 | [breakout](breakout.md) | guests' internet traffic beside a call | |
 | [isolation](isolation.md) | shares of flows and memory | |
 | [memory](memory.md) | returning the memory of a burst; huge pages and purging | |

@@ -21,10 +21,12 @@ use crate::config::{
     ConfigFile, ConnectorConfig, ForwardConfig, GatewayConfig, HubConfig, InterceptConfig,
     ShopConfig, StoreConfig, UplinkConfig,
 };
-use crate::health::Problem;
 pub use crate::health::Severity;
+use crate::health::{Problem, Subject};
 use crate::intercept::firewall::check_chain_policies;
-use crate::intercept::{check_guard, check_uplink_overlaps, run_tool};
+use crate::intercept::{
+    check_guard, check_rules, check_uplink_overlaps, find_table_fault, run_tool,
+};
 use crate::reverse_path::is_filter_strict;
 use crate::socket::{create_socket, create_tun_device, get_unspecified};
 use crate::stored_uplinks::load_uplink_settings;
@@ -38,13 +40,6 @@ const MIN_DESCRIPTOR_LIMIT: u64 = 16_384;
 /// Enabling IPv6 forwarding deletes the default routes that router advertisements have set.
 const ACCEPT_RA_ADVICE: &str = ", after `sysctl -w net.ipv6.conf.INTERFACE.accept_ra=2` for each \
     uplink that gets its route from router advertisements";
-/// Uses each nftables feature that interception needs.
-const PROBE_TABLE: &str = "table inet nestgate_probe { chain probe { \
-    type filter hook prerouting priority mangle; fib daddr type local accept; \
-    socket transparent 1 accept; meta l4proto tcp tproxy ip to 127.0.0.1:1; \
-    reject with icmpx host-unreachable; }; }
-    table ip nestgate_probe { chain probe { dup to ip daddr; }; }
-    table ip6 nestgate_probe { chain probe { dup to ip6 daddr; }; }";
 
 /// The result of one check.
 pub struct Finding {
@@ -79,7 +74,7 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
                 .for_each(|uplink| doctor.check_uplink(uplink, &hubs));
             let result = check_uplink_overlaps(config_path);
             doctor.add_finding(Severity::Warning, "uplink routes", result);
-            doctor.check_edge(config.intercept.as_ref(), &config.forwards);
+            doctor.check_edge(config_path, config.intercept.as_ref(), &config.forwards);
         }
         Role::Hub => {
             let config = HubConfig::load(config_path)?;
@@ -118,13 +113,19 @@ pub fn check_host(config_path: &Path) -> anyhow::Result<Vec<Finding>> {
             let result =
                 result.context("above 400 connections a second to one server, ports run out");
             doctor.add_finding(Severity::Warning, "net.ipv4.tcp_tw_reuse", result);
-            doctor.check_edge(config.intercept.as_ref(), &config.forwards);
+            doctor.check_edge(config_path, config.intercept.as_ref(), &config.forwards);
         }
     }
     if gateway.role != Role::Hub {
         doctor.add_finding(Severity::Warning, "guard", check_guard(config_path));
     }
-    snapshot.into_iter().for_each(|snapshot| doctor.add_problems(snapshot.problems));
+    match snapshot {
+        Some(snapshot) => doctor.add_problems(snapshot.problems),
+        None => {
+            let result = find_table_fault().map_or(Ok(()), |fault| Err(anyhow!(fault)));
+            doctor.add_finding(Severity::Warning, Subject::KERNEL_TABLES.name, result);
+        }
+    }
     Ok(doctor.findings)
 }
 
@@ -244,7 +245,12 @@ impl Doctor {
         }
     }
 
-    fn check_edge(&mut self, intercept: Option<&InterceptConfig>, forwards: &[ForwardConfig]) {
+    fn check_edge(
+        &mut self,
+        config_path: &Path,
+        intercept: Option<&InterceptConfig>,
+        forwards: &[ForwardConfig],
+    ) {
         forwards
             .iter()
             .for_each(|forward| self.check_port(forward.transport, forward.listen, true));
@@ -256,9 +262,8 @@ impl Doctor {
         self.add_finding(severity, "raw sockets", result);
         let Some(intercept) = intercept else { return };
         self.add_finding(Severity::Error, "iproute2", run_tool("ip", &["-V"], "").map(drop));
-        let result = run_tool("nft", &["--check", "-f", "-"], PROBE_TABLE).map(drop);
-        let result = result.context(
-            "CAP_NET_ADMIN and the modules nft_tproxy, nft_socket, nft_fib_inet, nft_dup_ipv4 and \
+        let result = check_rules(config_path).context(
+            "the kernel refuses the gateway's rules; CAP_NET_ADMIN and the modules nft_tproxy, nft_socket, nft_fib_inet, nft_dup_ipv4 and \
             nft_dup_ipv6 are needed",
         );
         self.add_finding(Severity::Error, "nftables", result);

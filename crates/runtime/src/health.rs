@@ -45,6 +45,8 @@ impl Subject {
     pub(crate) const CONNECTIVITY: Self = Self { name: "connectivity", severity: Severity::Error };
     pub(crate) const FIREWALL: Self = Self { name: "firewall", severity: Severity::Error };
     pub(crate) const FLOW_LOG: Self = Self { name: "flow_log", severity: Severity::Warning };
+    pub(crate) const KERNEL_TABLES: Self =
+        Self { name: "kernel_tables", severity: Severity::Warning };
     pub(crate) const STATE_DIRECTORY: Self =
         Self { name: "state_directory", severity: Severity::Warning };
     pub(crate) const TCP_FALLBACK: Self =
@@ -53,6 +55,7 @@ impl Subject {
         Self::CONNECTIVITY,
         Self::FIREWALL,
         Self::FLOW_LOG,
+        Self::KERNEL_TABLES,
         Self::STATE_DIRECTORY,
         Self::TCP_FALLBACK,
     ];

@@ -5,21 +5,27 @@
 
 mod access;
 mod breakout;
+mod configured_prefixes;
+mod conntrack_shares;
 mod downgrade;
 pub(crate) mod firewall;
 mod forward_filter;
+mod gateway_access;
 mod guard;
 mod guard_config;
 mod input_barrier;
 mod interfaces;
+mod kernel_tables;
 mod lan;
 mod lan_rule;
+mod limits;
 mod prefixes;
 mod published;
 mod routing;
 mod ruleset;
 mod state_file;
 mod table_monitor;
+mod transaction;
 mod translations;
 
 use std::collections::BTreeSet;
@@ -36,26 +42,30 @@ use nestgate_wire::{GatewayId, PolicyVersion, Role};
 use nix::net::if_::if_nametoindex;
 use tracing::{error, info, warn};
 
-use self::access::LocalAccess;
 pub(crate) use self::breakout::FIRST_ZONE;
+use self::configured_prefixes::ServicePrefixes;
+pub use self::configured_prefixes::save_service_prefixes;
 pub(crate) use self::downgrade::{RULE_FORMAT, remove_unknown_rules};
 pub(crate) use self::forward_filter::{
     attach_forward_filter, initialize_forward_filter, register_forward,
 };
-pub(crate) use self::guard::{check_guard, check_uplink_overlaps};
+pub(crate) use self::guard::{check_guard, check_rules, check_uplink_overlaps};
 pub use self::guard::{install_guard, remove_stale_rules};
 pub(crate) use self::guard_config::GuardConfig;
 pub(crate) use self::interfaces::list_host_routes;
+pub(crate) use self::kernel_tables::find_table_fault;
 use self::lan::LanInstaller;
+use self::limits::Capacities;
 use self::prefixes::RulePlan;
 use self::routing::{
     DEFAULT_METRIC, LOOPBACK_INDEX, PROXY_TABLE, PUBLISHED_TABLE, Route, RoutingTables,
     TRANSIT_TABLE, TUN_TABLE, TUNNEL_TABLES, find_first_error,
 };
-use self::ruleset::{build_guard_table, build_table, build_update};
+use self::ruleset::{IS_HEADER_READ_ONLY, build_guard_table, build_table, build_update};
 use self::state_file::StateFile;
 use self::table_monitor::{TableMonitor, is_table_absent};
 pub(crate) use self::table_monitor::{TableProbe, watch_table_deletions};
+use self::transaction::check_transaction;
 use self::translations::InterceptedPrefixes;
 use crate::config::{ForwardConfig, GatewayConfig, InterceptConfig};
 use crate::handover::Successor;
@@ -98,13 +108,11 @@ pub(crate) const TUN_NAME_PREFIX: &str = "nestgate";
 pub(crate) const TUN_MTU: u16 = 1400;
 /// The longest IPv6 packet, with its fixed header. The default MTU of loopback is 39 bytes less.
 const MAX_IPV6_PACKET: u32 = 65_575;
-/// The name of the main nftables table, and the start of the others' names.
-const MAIN_NFTABLES_TABLE: &str = "nestgate";
 /// In the state directory: a shop's inventory entry, for its rules before it reaches a hub.
 const PROFILE_FILE_NAME: &str = "shop-addresses.json";
 /// A successor keeps its predecessor's published routes for this long, in which it confirms its hubs.
 const INHERITANCE_TIME: Duration = Duration::from_secs(3);
-/// The predecessor undoes an upgrade within this time. An earlier release does not say when it is final.
+/// The predecessor undoes an upgrade within this time.
 const ROLLBACK_TIME: Duration = Duration::from_secs(15);
 
 /// Where rules send the traffic of one worker.
@@ -144,8 +152,7 @@ pub(crate) struct RuleInputs {
     stored_roster: Weak<Roster>,
     /// Whether a connector's kernel has guarded the shops of a roster from the store since the boot.
     has_confirmed_guard: bool,
-    /// Whether a crash could still return the host to a release that does not update that barrier.
-    defers_input_barrier: bool,
+    service_prefixes: ServicePrefixes,
     pub(crate) shop_addresses: ShopAddresses,
     /// The latest result of [`bypass::list_destinations`].
     control_addresses: Vec<std::net::IpAddr>,
@@ -162,6 +169,9 @@ pub(crate) struct Interception {
     intercepted_prefixes: InterceptedPrefixes,
     /// The last transaction of the access table; `None` while the kernel's table is unknown.
     installed_access: Option<String>,
+    capacities: Capacities,
+    /// The last transactions of the [`limits`].
+    installed_limits: Vec<String>,
     /// The version of an inherited `installed_table`, until the first update.
     inherited_version: Option<PolicyVersion>,
     /// The end of [`INHERITANCE_TIME`], or the start of a process that has no predecessor.
@@ -175,6 +185,11 @@ pub(crate) struct Interception {
 impl Interception {
     pub(crate) fn new(inputs: RuleInputs) -> anyhow::Result<Self> {
         guard::disable_icmp_host_limit();
+        if *IS_HEADER_READ_ONLY {
+            // Without its check of checksums, connection tracking stores no sum that `dup` can outdate.
+            _ = std::fs::write("/proc/sys/net/netfilter/nf_conntrack_checksum", "0");
+        }
+        conntrack_shares::start_thread()?;
         // A connector routes TCP with the plain mark into the tunnel. The other affects only UDP.
         bypass::enable_bypass(bypass::SocketMarks { udp: BYPASS_MARK, tcp: REPLY_MARK });
         let routing_groups = [
@@ -192,6 +207,8 @@ impl Interception {
             installed_plan: None,
             intercepted_prefixes: InterceptedPrefixes::default(),
             installed_access: None,
+            capacities: Capacities::default(),
+            installed_limits: Vec::new(),
             inherited_version: None,
             inherited_until: Instant::now(),
             rollback_deadline: None,
@@ -205,15 +222,11 @@ impl Interception {
     pub(crate) fn inherit_rules(&mut self, successor: &Successor) -> anyhow::Result<()> {
         let routing = RoutingTables::open()?;
         let plan = self.inputs.load_plan(&routing, &routing.list_routes()?);
-        let access = LocalAccess::new(&self.inputs, &plan);
-        let transaction = build_table(&self.inputs, &plan) + &access.transaction;
-        run_tool("nft", &["--check", "-f", "-"], &transaction)?;
+        guard::check_running_rules(&self.inputs, &plan)?;
         self.installed_table.clone_from(&successor.installed_table);
         self.intercepted_prefixes = InterceptedPrefixes::new(&plan);
         self.inherited_version = successor.rule_version;
         self.rollback_deadline = Some(Instant::now() + ROLLBACK_TIME);
-        self.inputs.defers_input_barrier =
-            !routing.list_lan_rules()?.iter().any(input_barrier::is_input_barrier);
         self.inherited_until = Instant::now() + INHERITANCE_TIME;
         Ok(())
     }
@@ -223,7 +236,7 @@ impl Interception {
     pub(crate) fn install_first_rules(&mut self) -> anyhow::Result<()> {
         let Err(error) = self.update_rules() else { return Ok(()) };
         let empty_table = build_guard_table(&self.inputs, &RulePlan::default());
-        if run_tool("nft", &["--check", "-f", "-"], &empty_table).is_err() {
+        if check_transaction(&empty_table).is_err() {
             return Err(error);
         }
         error!("{error:#}; retrying");
@@ -268,6 +281,7 @@ impl Interception {
             result = self.update_lan_rules(&routing, &plan);
         }
         let result = result.and(filtering);
+        self.update_limits(&plan);
         self.installed_plan = Some(plan);
         result.map(|()| version.unwrap_or_default())
     }
@@ -303,8 +317,7 @@ impl Interception {
         let result = routing.set_routes(TUNNEL_TABLES, routes, &expected);
         for is_ipv6 in [false, true].into_iter().filter(|it| self.inputs.has_family(*it)) {
             routing.add_rules(is_ipv6)?;
-            // After a crash of this process, they would stop an earlier release's flows between shops.
-            if self.inputs.role == Role::Connector && self.rollback_deadline.is_none() {
+            if self.inputs.role == Role::Connector {
                 routing.add_transit_rules(is_ipv6)?;
             }
         }
@@ -323,6 +336,22 @@ impl Interception {
             self.intercepted_prefixes.delete_stale_translations(plan);
         }
         Ok(())
+    }
+
+    /// A version is in force without the limits, so a failure is only logged.
+    fn update_limits(&mut self, plan: &RulePlan) {
+        // After a crash of this process, release 0.2.1 would leave the tables behind.
+        if self.rollback_deadline.is_some() {
+            return;
+        }
+        self.capacities.update();
+        let transactions = self.capacities.build_transactions(&self.inputs, plan);
+        for transaction in transactions.iter().filter(|it| !self.installed_limits.contains(it)) {
+            if let Err(error) = self.table_monitor.run_transaction(transaction) {
+                warn!("one device can fill the kernel's tables: {error:#}");
+            }
+        }
+        self.installed_limits = transactions;
     }
 
     fn update_lan_rules(&mut self, routing: &RoutingTables, plan: &RulePlan) -> anyhow::Result<()> {
@@ -350,6 +379,7 @@ impl Interception {
             warn!("another program changed the nftables table; installing it again");
             self.installed_table.clear();
             self.installed_access = None;
+            self.installed_limits.clear();
         }
         // A shop follows the main table. On a connector, a routing daemon can change that constantly.
         let is_relevant = |kind, message: &[u8]| {
@@ -359,8 +389,9 @@ impl Interception {
         let previous =
             std::mem::replace(&mut self.inputs.control_addresses, bypass::list_destinations());
         let deadline = self.rollback_deadline.take_if(|it| *it <= Instant::now());
-        self.inputs.defers_input_barrier &= self.rollback_deadline.is_some();
+        let has_new_capacities = self.capacities.update();
         has_new_routes
+            || has_new_capacities
             || is_damaged
             || deadline.is_some()
             || previous != self.inputs.control_addresses
@@ -408,7 +439,7 @@ impl RuleInputs {
             policy,
             is_policy_in_force: false,
             group: addresses.group.clone(),
-            defers_input_barrier: false,
+            service_prefixes: ServicePrefixes::load(gateway),
             stored_roster: roster.as_ref().map(Arc::downgrade).unwrap_or_default(),
             has_confirmed_guard: gateway.role == Role::Connector
                 && guard::has_confirmed_guard().unwrap_or(false),
@@ -423,6 +454,12 @@ impl RuleInputs {
     pub(crate) fn handle_event(&mut self, event: Event) {
         match event {
             Event::PolicyApplied { policy, group } => {
+                // The first version replaces the stored one, which release 0.2.1 has not recorded.
+                for policy in
+                    self.policy.iter().chain([&policy]).filter(|_| self.role == Role::Shop)
+                {
+                    self.service_prefixes.record_policy(policy, &self.config.prefixes);
+                }
                 self.policy = Some(policy);
                 self.is_policy_in_force = true;
                 self.group = group;
@@ -515,10 +552,6 @@ impl RuleInputs {
         routes.extend(guards.map(|route| Route { table: TRANSIT_TABLE, ..route }));
         routes
     }
-}
-
-fn run_transaction(transaction: &str) -> anyhow::Result<()> {
-    run_tool("nft", &["-f", "-"], transaction).map(drop)
 }
 
 /// Runs `program` with `input` on its standard input, and returns its standard output.

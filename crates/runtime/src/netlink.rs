@@ -1,6 +1,7 @@
 //! Requests to the kernel's routing tables, and notifications of changes.
 
 pub(crate) mod conntrack;
+pub(crate) mod nftables;
 
 use std::io::{self, Read};
 use std::net::IpAddr;
@@ -9,7 +10,7 @@ use std::os::fd::AsRawFd;
 use netlink_packet_core::{Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::RouteNetlinkMessage;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage};
-use nix::sys::socket::{NetlinkAddr, bind};
+use nix::sys::socket::{NetlinkAddr, bind, setsockopt, sockopt};
 use rustix::event::{PollFd, PollFlags, poll};
 use socket2::Socket;
 
@@ -19,6 +20,10 @@ use crate::socket::create_netlink_socket;
 const BUFFER_SIZE: usize = 8192;
 /// The length of `nlmsghdr`.
 pub(crate) const HEADER_LENGTH: usize = 16;
+/// Where the attributes begin in a message with an `nfgenmsg` or an `ndtmsg`.
+const ATTRIBUTES_OFFSET: usize = HEADER_LENGTH + 4;
+/// The most that the kernel fills per read of a dump.
+const DUMP_BUFFER_SIZE: usize = 32_768;
 
 /// An rtnetlink socket. The kernel answers within the system calls, so nothing waits.
 pub(crate) struct RouteSocket(Socket);
@@ -83,6 +88,13 @@ impl Monitor {
         &self.0
     }
 
+    /// In a user namespace, `net.core.rmem_max` limits `bytes`.
+    pub(crate) fn set_queue_size(&self, bytes: usize) {
+        if setsockopt(&self.0, sockopt::RcvBufForce, &bytes).is_err() {
+            _ = self.0.set_recv_buffer_size(bytes);
+        }
+    }
+
     pub(crate) fn wait_for_notification(&self) {
         _ = poll(&mut [PollFd::new(&self.0, PollFlags::IN)], None);
     }
@@ -122,6 +134,44 @@ pub(crate) fn exchange_message(
     }
 }
 
+/// Sends a dump request for which no library type exists, and passes each message of the answer.
+fn dump_messages(
+    socket: &Socket,
+    kind: u16,
+    body: &[u8],
+    mut handle_message: impl FnMut(&[u8]),
+) -> io::Result<()> {
+    let mut buffer = vec![0; DUMP_BUFFER_SIZE];
+    let mut length = exchange_message(socket, kind, NLM_F_DUMP, body, &mut buffer)?;
+    loop {
+        for (kind, message) in split_messages(&buffer[..length]) {
+            if kind < libc::NLMSG_MIN_TYPE as u16 {
+                return Ok(());
+            }
+            handle_message(message);
+        }
+        length = (&*socket).read(&mut buffer)?;
+    }
+}
+
+/// The entry count and the capacity of the kernel's neighbor tables, indexed by `is_ipv6`.
+pub(crate) fn list_neighbor_tables() -> io::Result<[Option<(u32, u32)>; 2]> {
+    const NDTA_THRESH3: u16 = 4;
+    /// An `ndt_config`, which has the entry count at offset 4.
+    const NDTA_CONFIG: u16 = 5;
+    let (socket, mut tables) = (create_netlink_socket(libc::NETLINK_ROUTE)?, [None; 2]);
+    dump_messages(&socket, libc::RTM_GETNEIGHTBL, &[0; 4], |message| {
+        let read_number = |kind, index: usize| {
+            let value = find_attribute(message.get(ATTRIBUTES_OFFSET..)?, kind)?;
+            value.as_chunks().0.get(index).copied().map(u32::from_ne_bytes)
+        };
+        if let Some(usage) = read_number(NDTA_CONFIG, 1).zip(read_number(NDTA_THRESH3, 0)) {
+            tables[usize::from(message[HEADER_LENGTH] == libc::AF_INET6 as u8)] = Some(usage);
+        }
+    })?;
+    Ok(tables)
+}
+
 /// The body of an `RTM_GETROUTE` request for the route to `destination`.
 pub(crate) fn build_route_query(destination: IpAddr) -> RouteMessage {
     let mut request = RouteMessage::default();
@@ -149,6 +199,11 @@ pub(crate) fn find_attribute(mut bytes: &[u8], kind: u16) -> Option<&[u8]> {
         }
         bytes = bytes.get(usize::from(length).next_multiple_of(4)..)?;
     }
+}
+
+/// Like [`find_attribute`], for a number in network byte order.
+fn find_number(attributes: &[u8], kind: u16) -> Option<u32> {
+    Some(u32::from_be_bytes(*find_attribute(attributes, kind)?.first_chunk()?))
 }
 
 /// The type and the bytes of each message.

@@ -180,9 +180,7 @@ pub fn load_config_or_roll_back<Config: ConfigFile>(
 /// Removes the kernel rules that the new process at `admin_socket` does not know, after a downgrade.
 pub(crate) fn hand_over_rules(admin_socket: &Path) {
     let snapshot = fetch_snapshot(admin_socket);
-    if let Err(error) =
-        snapshot.and_then(|it| remove_unknown_rules(it.rule_format, &it.software_version))
-    {
+    if let Err(error) = snapshot.and_then(|it| remove_unknown_rules(it.rule_format)) {
         error!("cannot remove the rules that the new process may not know: {error:#}");
     }
 }

@@ -10,6 +10,7 @@ use nestgate_control::config::{
 use nestgate_control::deployment::CONFIG_FILE_NAME;
 use nestgate_control::enrollment::{Token, enroll_device};
 use nestgate_control::store::sync_file;
+use nestgate_runtime::intercept::save_service_prefixes;
 use nestgate_wire::{Role, SecretKey};
 
 use super::shop_arguments::ShopArguments;
@@ -32,13 +33,17 @@ pub(super) fn enroll_shop(arguments: &Arguments) -> anyhow::Result<()> {
     let token = read_text_file(&arguments.token_file)?.parse::<Token>();
     let token = token.with_context(|| arguments.token_file.display().to_string())?;
     let mut gateway = GatewayConfig::new(Role::Shop, "", token.policy_key);
-    create_directory(&arguments.directory.join(&gateway.state_directory))?;
+    let state_directory = arguments.directory.join(&gateway.state_directory);
+    create_directory(&state_directory)?;
     let key = load_or_create_key(&arguments.directory.join(&gateway.key_file))?;
     let enrollment = enroll_device(&token, &key)?;
     gateway.name = enrollment.name;
     let mut config = ShopConfig::new(gateway, enrollment.hubs, Vec::new());
-    let prefixes = [enrollment.service_prefixes, enrollment.shop_ranges].concat();
+    let prefixes = [&enrollment.service_prefixes[..], &enrollment.shop_ranges].concat();
     arguments.shop.configure_shop(&mut config, &prefixes);
+    if config.intercept.is_some() {
+        save_service_prefixes(&state_directory, &enrollment.service_prefixes)?;
+    }
     config.save(&config_path).context("the key is enrolled; repeat the command to finish")?;
     sync_file(&config_path)?;
     arguments.shop.warn_about_metering();

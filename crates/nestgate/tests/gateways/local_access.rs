@@ -83,7 +83,8 @@ fn access_rules_hold_between_the_lans_of_one_shop_as_explain_says() {
     network.push_policy("");
     assert!(Host { namespace: &guests, ip: GUESTS[0] }.can_ping(network.get_device(0, 0)));
     // Only the chain that keeps connection tracking on remains, and no packet passes it.
-    assert_eq!(network.shops[0].list_rules("ruleset").matches("ct state").count(), 1);
+    assert!(!network.shops[0].list_rules("table inet nestgate_access").contains("ct state"));
+    assert_eq!(network.shops[0].list_rules("table inet nestgate").matches("ct state").count(), 1);
     assert!(network.shops[0].list_rules("chain inet nestgate tracking").contains("ct state"));
 }
 

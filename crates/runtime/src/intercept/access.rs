@@ -8,7 +8,7 @@ mod named_sets;
 
 use ipnet::IpNet;
 use nestgate_policy::{Action, LocalRule, Policy, ShopLan};
-use nestgate_wire::PolicyVersion;
+use nestgate_wire::{PolicyVersion, Role};
 
 use self::named_sets::NamedSets;
 pub(super) use self::named_sets::build_set_deletions;
@@ -16,9 +16,10 @@ use super::lan::{LanRouting, compute_access_mark};
 use super::lan_rule::{BARRIER_PRIORITY, LanAction, LanRule, list_default_prefixes};
 use super::prefixes::RulePlan;
 use super::ruleset::{FAMILIES, Family, build_chain, format_list, format_names};
-use super::{RuleInputs, TUN_NAME_PREFIX, breakout};
+use super::{RuleInputs, TUN_NAME_PREFIX, breakout, gateway_access};
+use crate::netlink::nftables::TableName;
 
-pub(super) const ACCESS_TABLE: &str = "nestgate_access";
+pub(super) const ACCESS_TABLE: TableName<'_> = TableName("inet", "nestgate_access");
 pub(super) const DELETE_ACCESS_TABLE: &str =
     "table inet nestgate_access\ndelete table inet nestgate_access\n";
 /// On a canary, it counts the packets that the candidate denies and the stable text allows.
@@ -70,7 +71,7 @@ impl LocalAccess {
     pub(super) fn new(inputs: &RuleInputs, plan: &RulePlan) -> Self {
         let lan_names = &plan.lan_names;
         let prefixes = &inputs.shop_addresses.own_prefixes;
-        let Some(policy) = inputs.policy.as_ref() else {
+        let Some(policy) = inputs.policy.as_ref().filter(|_| inputs.role == Role::Shop) else {
             return Self::allow_all();
         };
         let group = inputs.group.as_deref().unwrap_or_default();
@@ -131,6 +132,10 @@ impl LocalAccess {
             chains[2..].iter_mut().for_each(|(.., rules)| rules.clear());
         }
         let mut chains = chains.map(|(name, kind, rules)| build_chain(name, kind, &rules)).to_vec();
+        if !rules.is_empty() && !prefixes.is_empty() {
+            // Before translation, an opener's packet has the fields of its flow.
+            chains.extend(gateway_access::build_chains(inputs, plan, "goto untracked"));
+        }
         if let Some(stable) = stable {
             chains.extend(build_stable_chains(stable, ShopLan { group, prefixes }, &mut sets));
         }
@@ -188,8 +193,12 @@ fn build_routing(
 }
 
 /// The transaction for a shop without a confirmed version. It refuses all forwarded packets outside
-/// the tunnel or, given `prefixes`, those between them.
-pub(super) fn build_blocking_table(prefixes: Option<&[IpNet]>) -> String {
+/// the tunnel or, given `prefixes`, those between them. No LAN reaches the gateway's address in another.
+pub(super) fn build_blocking_table(
+    inputs: &RuleInputs,
+    plan: &RulePlan,
+    prefixes: Option<&[IpNet]>,
+) -> String {
     let conditions = match prefixes {
         None => {
             vec![format!("iifname != \"{TUN_NAME_PREFIX}*\" oifname != \"{TUN_NAME_PREFIX}*\"")]
@@ -202,16 +211,17 @@ pub(super) fn build_blocking_table(prefixes: Option<&[IpNet]>) -> String {
     // These can be bridged frames. The routing rules refuse those that are routed.
     let mut rules = vec!["meta iifkind \"bridge\" meta oifkind \"bridge\" accept".to_owned()];
     rules.extend(conditions.iter().map(|it| format!("{it} {REJECTION}")));
-    build_transaction(
-        &NamedSets::default(),
-        &[build_chain("selection", Some(FORWARD_CHAIN), &rules)],
-    )
+    let mut chains = vec![build_chain("selection", Some(FORWARD_CHAIN), &rules)];
+    if inputs.has_several_lans(plan) {
+        chains.extend(gateway_access::build_chains(inputs, plan, REJECTION));
+    }
+    build_transaction(&NamedSets::default(), &chains)
 }
 
 fn build_transaction(sets: &NamedSets, chains: &[String]) -> String {
-    let (table, chains) = (format!("table inet {ACCESS_TABLE}"), chains.join("\n"));
-    let sets = sets.build_commands();
-    format!("{table}\nflush {table}\n{sets}{table} {{\n{chains}\n}}\n")
+    let (table, chains) = (format!("table {ACCESS_TABLE}"), chains.join("\n"));
+    let (flushes, sets) = (sets.build_flushes(), sets.build_definitions());
+    format!("{table}\nflush {table}\n{flushes}{table} {{\n{sets}{chains}\n}}\n")
 }
 
 impl FlowFields {

@@ -4,26 +4,17 @@
 //! repair that. Its table counts packets before and after all other chains of a hook. This works
 //! for every kind of firewall, without interpreting its rules.
 
-use std::io;
-
 use nestgate_wire::PolicyVersion;
 use serde_json::Value;
 
 use super::access::{ACCESS_TABLE, STAGED_DENIAL_CHAIN, format_comment};
-use super::table_monitor::{TableProbe, read_generation};
+use super::ruleset::MAIN_TABLE;
 use super::{PROXY_MARK, TUN_NAME_PREFIX, run_tool};
-use crate::netlink::{build_attribute, find_attribute};
+use crate::netlink::nftables::NftablesSocket;
 
 /// The suffix and the priority of the two counting chains of a hook. The first follows the gateway's
 /// own drops, and precedes the priority `filter`, which is 0.
 const STAGES: [(&str, i32); 2] = [("offered", -140), ("passed", i32::MAX - 1)];
-/// The attribute types of `linux/netfilter/nf_tables.h`.
-const NFTA_OBJ_TABLE: u16 = 1;
-const NFTA_OBJ_NAME: u16 = 2;
-const NFTA_OBJ_TYPE: u16 = 3;
-const NFTA_OBJ_DATA: u16 = 4;
-const NFTA_COUNTER_PACKETS: u16 = 2;
-const NFT_OBJECT_COUNTER: u32 = 1;
 /// Drops in this many intervals of 2 s without a passed packet show that a hook drops everything,
 /// unless the second number of intervals had no packet.
 const MIN_DROP_INTERVAL_COUNT: u32 = 5;
@@ -145,11 +136,14 @@ impl FirewallMonitor {
     /// Describes the hooks that drop all of the traffic.
     pub(crate) fn find_fault(&mut self) -> Option<String> {
         let mut faults = Vec::new();
-        let previous_generation = std::mem::replace(&mut self.generation, read_generation().ok());
+        let socket = NftablesSocket::open().ok()?;
+        let previous_generation =
+            std::mem::replace(&mut self.generation, socket.read_generation().ok());
         self.denying_chains.take_if(|_| self.generation != previous_generation);
         for pair in &mut self.pairs {
-            let counts = STAGES
-                .map(|(stage, _)| read_counter(&format!("{}_{stage}", pair.name)).unwrap_or(0));
+            let counts = STAGES.map(|(stage, _)| {
+                socket.read_counter(MAIN_TABLE, &format!("{}_{stage}", pair.name)).unwrap_or(0)
+            });
             pair.record_counts(counts, previous_generation);
             let is_blocked = pair.is_blocked(self.generation, || {
                 let list_chains = || list_denying_chains().unwrap_or_default();
@@ -210,21 +204,9 @@ fn list_denying_chains() -> anyhow::Result<Vec<(Hook, String)>> {
     Ok(chains)
 }
 
-fn read_counter(name: &str) -> io::Result<u64> {
-    let attributes = [
-        build_attribute(NFTA_OBJ_TABLE, b"nestgate\0"),
-        build_attribute(NFTA_OBJ_NAME, format!("{name}\0").as_bytes()),
-        build_attribute(NFTA_OBJ_TYPE, &NFT_OBJECT_COUNTER.to_be_bytes()),
-    ];
-    let answer = TableProbe::open()?.send_request(libc::NFT_MSG_GETOBJ, &attributes.concat())?;
-    let data = find_attribute(&answer, NFTA_OBJ_DATA);
-    let count = data.and_then(|data| find_attribute(data, NFTA_COUNTER_PACKETS)?.first_chunk());
-    Ok(u64::from_be_bytes(*count.ok_or(io::ErrorKind::InvalidData)?))
-}
-
 /// Whether the candidate of `version` has denied a packet between LANs that its stable text allows.
 pub(crate) fn has_staged_denial(version: PolicyVersion) -> bool {
-    let arguments = ["list", "chain", "inet", ACCESS_TABLE, STAGED_DENIAL_CHAIN];
+    let arguments = ["list", "chain", ACCESS_TABLE.0, ACCESS_TABLE.1, STAGED_DENIAL_CHAIN];
     run_tool("nft", &arguments, "").is_ok_and(|listing| {
         listing.contains(&format_comment(version)) && !listing.contains("counter packets 0 ")
     })

@@ -60,7 +60,7 @@ pub(crate) fn initialize_forward_filter(inputs: &RuleInputs) -> anyhow::Result<(
 
 /// Gives every forward the filter for the host's present interfaces.
 pub(super) fn update_forward_filter(inputs: &RuleInputs, plan: &RulePlan) -> anyhow::Result<()> {
-    if inputs.forwards.is_empty() || inputs.defers_input_barrier {
+    if inputs.forwards.is_empty() {
         return Ok(());
     }
     let ranges = read_refused_ranges(inputs, plan)?;

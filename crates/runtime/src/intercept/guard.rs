@@ -9,14 +9,15 @@ use anyhow::{bail, ensure};
 use nestgate_wire::Role;
 use nix::net::if_::if_nametoindex;
 
-use super::access::{ACCESS_TABLE, DELETE_ACCESS_TABLE};
+use super::access::{ACCESS_TABLE, DELETE_ACCESS_TABLE, LocalAccess};
 use super::lan::{LanInstaller, LanRouting, find_confirmed_mark};
 use super::lan_rule::FORWARDING_BLOCK_PRIORITY;
 use super::prefixes::RulePlan;
 use super::routing::{PUBLISHED_TABLE, Route, RoutingTables, TUN_TABLE, find_first_error};
-use super::ruleset::{DELETE_TABLE, build_guard_table};
+use super::ruleset::{DELETE_TABLE, MAIN_TABLE, build_guard_table, build_table};
+use super::transaction::{check_transaction, run_transaction};
 use super::{
-    GuardConfig, MAIN_NFTABLES_TABLE, RuleInputs, TUN_NAME_PREFIX, is_table_absent, run_transaction,
+    GuardConfig, ProxyPorts, RuleInputs, TUN_NAME_PREFIX, WorkerTarget, is_table_absent, limits,
 };
 
 /// Rejects the tunnel traffic of the gateway at `config_path` until that gateway starts. A shop whose
@@ -93,7 +94,8 @@ pub(super) fn disable_icmp_host_limit() {
 /// Replaces the rules of a running gateway by the guard. The access rules stay.
 pub(super) fn replace_rules_with_guard(inputs: &RuleInputs, plan: &RulePlan) -> anyhow::Result<()> {
     let result = run_transaction(&build_guard_table(inputs, plan));
-    RoutingTables::open()?.set_guard(&plan.prefixes.concat()).and(result)
+    RoutingTables::open()?.set_guard(&plan.prefixes.concat()).and(result)?;
+    limits::remove_tables()
 }
 
 /// Removes what a stopped shop or connector has left in this network namespace. It fails while a
@@ -109,14 +111,37 @@ pub(super) fn remove_tunnel_rules() -> anyhow::Result<()> {
         return remove_all_rules();
     }
     run_transaction(DELETE_TABLE)?;
-    RoutingTables::open()?.set_guard(&[])
+    RoutingTables::open()?.set_guard(&[])?;
+    limits::remove_tables()
 }
 
 fn remove_all_rules() -> anyhow::Result<()> {
     let routing = RoutingTables::open()?;
     LanRouting::default().install(&routing)?;
     run_transaction(&[DELETE_TABLE, DELETE_ACCESS_TABLE].concat())?;
-    routing.set_guard(&[])
+    routing.set_guard(&[])?;
+    limits::remove_tables()
+}
+
+/// Fails if the kernel would refuse the nftables rules of the configuration and the stored policy.
+pub(crate) fn check_rules(config_path: &Path) -> anyhow::Result<()> {
+    let Some(inputs) = load_inputs(config_path)? else { return Ok(()) };
+    // The real ports are chosen at the start.
+    let ports = [Some(ProxyPorts { tcp: 1, udp: 1, video: 1 }); 2];
+    let worker = WorkerTarget { ports, tun_name: format!("{TUN_NAME_PREFIX}0") };
+    let mut inputs = inputs.with_workers(vec![worker]);
+    inputs.is_policy_in_force = inputs.policy.is_some();
+    let routing = RoutingTables::open()?;
+    let plan = inputs.load_plan(&routing, &routing.list_routes()?);
+    check_running_rules(&inputs, &plan)?;
+    check_transaction(&build_guard_table(&inputs, &plan))?;
+    let mut capacities = limits::Capacities::default();
+    capacities.update();
+    capacities.build_transactions(&inputs, &plan).iter().try_for_each(|it| check_transaction(it))
+}
+
+pub(super) fn check_running_rules(inputs: &RuleInputs, plan: &RulePlan) -> anyhow::Result<()> {
+    check_transaction(&(build_table(inputs, plan) + &LocalAccess::new(inputs, plan).transaction))
 }
 
 /// Fails if an uplink's subnet or one of its routes claims addresses of a service or of a shop.
@@ -146,7 +171,7 @@ pub(crate) fn check_guard(config_path: &Path) -> anyhow::Result<()> {
     let rules = routing.list_lan_rules()?;
     let has_block = rules.iter().any(|rule| rule.priority == FORWARDING_BLOCK_PRIORITY);
     let is_confirmed = inputs.role == Role::Shop && find_confirmed_mark(&rules).is_some();
-    let state = match (unguarded, is_table_absent(MAIN_NFTABLES_TABLE)?) {
+    let state = match (unguarded, is_table_absent(MAIN_TABLE)?) {
         (Some(prefix), true) => format!("traffic to {prefix} leaves in clear"),
         _ if inputs.needs_forwarding_block() && !has_block && !is_confirmed => {
             "traffic to destinations that the gateway does not know yet leaves in clear".to_owned()

@@ -98,3 +98,25 @@ impl GuardConfig {
 fn find_unit_directory() -> Option<PathBuf> {
     std::env::split_paths(&std::env::var_os(DIRECTORY_VARIABLE)?).next()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_of_release_0_2_1_load_whole() {
+        let texts = [
+            include_str!("released/0.2.1/shop-guard.json"),
+            include_str!("released/0.2.1/connector-guard.json"),
+        ];
+        for (text, role) in texts.into_iter().zip([Role::Shop, Role::Connector]) {
+            let config: GuardConfig = serde_json::from_str(text).unwrap();
+            assert_eq!(config.gateway.role, role);
+            let stored: serde_json::Value = serde_json::from_str(text).unwrap();
+            let loaded = serde_json::to_value(config).unwrap();
+            for key in ["intercept", "uplink_interfaces", "bind_addresses", "hub_addresses"] {
+                assert_eq!(loaded.get(key).unwrap(), &stored[key], "{key} of a {role}");
+            }
+        }
+    }
+}

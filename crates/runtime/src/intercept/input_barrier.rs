@@ -19,7 +19,7 @@ impl LanRouting {
     /// `interfaces` or, with segments, from another LAN than that of their source address.
     pub(super) fn add_input_barrier(&mut self, inputs: &RuleInputs, plan: &RulePlan) {
         let listed = &inputs.config.interfaces;
-        if inputs.defers_input_barrier || (inputs.role != Role::Shop && listed.is_empty()) {
+        if inputs.role != Role::Shop && listed.is_empty() {
             return;
         }
         for name in &plan.untrusted_names {

@@ -190,7 +190,7 @@ impl<F: FnMut(&str) -> anyhow::Result<()>> LanInstaller<'_, F> {
             None => expected.add_forwarding_block(),
         }
         let result = expected.install(routing);
-        self.install_table(build_blocking_table(blocked_prefixes)).and(result)
+        self.install_table(build_blocking_table(inputs, plan, blocked_prefixes)).and(result)
     }
 
     /// Installs the rules of the policy in force. Call it once the tunnel's rules have that policy.
@@ -233,7 +233,7 @@ impl<F: FnMut(&str) -> anyhow::Result<()>> LanInstaller<'_, F> {
         if self.installed_table.is_some() || stored_mark != Some(mark) {
             return Ok(());
         }
-        let listing = run_tool("nft", &["list", "table", "inet", ACCESS_TABLE], "");
+        let listing = run_tool("nft", &["list", "table", ACCESS_TABLE.0, ACCESS_TABLE.1], "");
         if listing.is_ok_and(|text| text.contains(&format!("{mark:#x}"))) {
             *self.installed_table = Some(String::new());
             return Ok(());

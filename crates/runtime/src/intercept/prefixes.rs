@@ -36,6 +36,8 @@ pub(super) struct RulePlan {
     /// The interfaces that `[intercept]` lists, and the others that lead to a shop's own prefixes. If
     /// it lists none, all of `inner_names`.
     pub(super) lan_names: BTreeSet<String>,
+    /// The subnets of each interface in `lan_names`.
+    pub(super) lan_subnets: Vec<(String, IpNet)>,
     /// The Ethernet addresses of each bridge in `lan_names`, and of its ports.
     pub(super) bridge_addresses: BTreeMap<String, BTreeSet<[u8; 6]>>,
     /// Each LAN's name, with the parts of the shop's own prefixes that are not routed through it.
@@ -78,6 +80,10 @@ impl RuleInputs {
     pub(super) fn build_plan(&self, routes: &BTreeSet<Route>) -> RulePlan {
         let mut prefixes = self.config.prefixes.clone();
         if self.role == Role::Shop {
+            if let Some(policy) = self.policy.as_ref().filter(|_| self.is_policy_in_force) {
+                let group = self.group.as_deref().unwrap_or_default();
+                prefixes = self.service_prefixes.list_reserved_prefixes(policy, group, &prefixes);
+            }
             prefixes.extend(self.iter_remote_prefixes());
         } else {
             // A connector delivers to the services, so the longer prefix decides.
@@ -134,6 +140,14 @@ impl RuleInputs {
         let control_names =
             BTreeSet::from_iter(indexes).into_iter().filter_map(find_interface_name).collect();
         RulePlan { prefixes, transit_prefixes, control_names, ..RulePlan::default() }
+    }
+
+    /// Whether an access rule could ever apply within the shop.
+    pub(super) fn has_several_lans(&self, plan: &RulePlan) -> bool {
+        let prefixes = &self.shop_addresses.own_prefixes;
+        let ipv6_count = prefixes.iter().filter(|prefix| prefix.addr().is_ipv6()).count();
+        let lan_count = plan.lan_names.len().max(ipv6_count).max(prefixes.len() - ipv6_count);
+        self.role == Role::Shop && lan_count > 1
     }
 
     /// The addresses to which the gateway's own [exempt](nestgate_control::bypass) sockets send.
@@ -229,9 +243,8 @@ impl RuleInputs {
             });
             let known =
                 Vec::from_iter(specific.map(|it| it.prefix).chain(self.iter_control_addresses()));
-            let private = PRIVATE_PREFIXES.map(|it| it.parse().expect("a valid prefix"));
             plan.unclassified_prefixes =
-                private.into_iter().flat_map(|it| subtract_prefixes(it, &known)).collect();
+                list_private_prefixes().map(|it| subtract_prefixes(it, &known)).concat();
         }
         plan.claimed_prefixes =
             list_claimed_prefixes(&plan.contained_prefixes, &interfaces, routes);
@@ -282,6 +295,14 @@ impl RuleInputs {
         let lan_names = routes.iter().filter(|(route, _)| is_lan(route)).map(|(_, name)| name);
         plan.lan_names = lan_names.chain(&self.config.interfaces).cloned().collect();
         plan.inner_names = routes.iter().map(|(_, name)| name.clone()).collect();
+        let subnets = routes.iter().filter(|(route, name)| {
+            let is_own = own_prefixes.iter().any(|it| find_overlap(*it, route.prefix).is_some());
+            is_own
+                && is_specific_route(route)
+                && !route.has_gateway
+                && plan.lan_names.contains(name)
+        });
+        plan.lan_subnets = subnets.map(|(route, name)| (name.clone(), route.prefix)).collect();
         for lan in &plan.lan_names {
             let sources = list_foreign_sources(own_prefixes, lan, &routes);
             plan.foreign_sources.extend(sources.into_iter().map(|source| (lan.clone(), source)));
@@ -370,7 +391,11 @@ fn aggregate_worker_prefixes(lists: &[Vec<IpNet>]) -> Vec<Vec<IpNet>> {
     lists
 }
 
-fn subtract_prefixes(prefix: IpNet, excluded: &[IpNet]) -> Vec<IpNet> {
+pub(super) fn list_private_prefixes() -> [IpNet; 5] {
+    PRIVATE_PREFIXES.map(|it| it.parse().expect("a valid prefix"))
+}
+
+pub(super) fn subtract_prefixes(prefix: IpNet, excluded: &[IpNet]) -> Vec<IpNet> {
     if excluded.iter().any(|other| other.contains(&prefix)) {
         return Vec::new();
     }

@@ -198,7 +198,7 @@ impl RoutingTables {
         rules.into_iter().try_for_each(|it| self.add_rule(it))
     }
 
-    pub(super) fn delete_transit_rules(&self, is_ipv6: bool) -> anyhow::Result<()> {
+    fn delete_transit_rules(&self, is_ipv6: bool) -> anyhow::Result<()> {
         let rules = build_transit_rules(FAMILIES[usize::from(is_ipv6)]);
         rules.into_iter().try_for_each(|it| self.delete_rule(it))
     }
@@ -235,16 +235,8 @@ impl RoutingTables {
         let present = self.list_lan_rules()?;
         let missing = sort_for_addition(expected.difference(&present).cloned());
         find_first_error(missing.iter().map(|it| self.add_rule(it.build_message())))?;
-        self.delete_lan_rules(|rule| !expected.contains(rule))
-    }
-
-    pub(super) fn delete_lan_rules(
-        &self,
-        is_selected: impl Fn(&LanRule) -> bool,
-    ) -> anyhow::Result<()> {
-        let mut rules =
-            sort_for_addition(self.list_lan_rules()?).into_iter().rev().filter(is_selected);
-        rules.try_for_each(|rule| self.delete_rule(rule.build_message()))
+        let unexpected = sort_for_addition(present.difference(expected).cloned());
+        unexpected.iter().rev().try_for_each(|rule| self.delete_rule(rule.build_message()))
     }
 
     /// Returns one of `prefixes` that would follow the main table, given the kernel's `routes`.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::net::IpAddr;
+use std::sync::LazyLock;
 
 use ipnet::IpNet;
 use nestgate_control::bypass::CONTROL_PRIORITY;
@@ -10,12 +11,24 @@ use nestgate_policy::{Opener, PortRange, Protocol, Rule, is_same_name};
 use nestgate_wire::{Class, Role, Transport};
 
 use super::prefixes::RulePlan;
+use super::transaction::check_transaction;
 use super::{
     BYPASS_MARK, BYPASS_MASK, PROXY_MARK, REPLY_MARK, RuleInputs, SYN_MARK, TRANSIT_MARK, TUN_MTU,
     TUN_NAME_PREFIX, VIDEO_RECORD_LENGTH, VOICE_RECORD_LENGTH,
 };
 use crate::config::ForwardConfig;
+use crate::netlink::nftables::TableName;
 
+pub(super) const MAIN_TABLE: TableName<'_> = TableName("inet", "nestgate");
+pub(super) const SYN_TABLES: [TableName<'_>; 2] =
+    [TableName("ip", "nestgate_syn"), TableName("ip6", "nestgate_syn")];
+/// Whether the kernel refuses rules that write to a packet's header, as recent ones do in a user
+/// namespace.
+pub(super) static IS_HEADER_READ_ONLY: LazyLock<bool> = LazyLock::new(|| {
+    let result =
+        check_transaction("table ip6 nestgate_probe { chain probe { ip6 hoplimit set 1; }; }");
+    result.is_err_and(|error| error.to_string().contains("Operation not permitted"))
+});
 /// Deletes the tables if they exist. What follows in a file is applied in the same transaction.
 pub(super) const DELETE_TABLE: &str = "table inet nestgate\ndelete table inet nestgate
 table ip nestgate_syn\ndelete table ip nestgate_syn
@@ -39,9 +52,9 @@ const LINK_MAINTENANCE: [&str; 2] = [
 /// The nftables names of an address family.
 pub(super) struct Family {
     pub(super) header: &'static str,
-    address_type: &'static str,
+    pub(super) address_type: &'static str,
     loopback: &'static str,
-    is_ipv6: bool,
+    pub(super) is_ipv6: bool,
 }
 
 pub(super) const FAMILIES: [Family; 2] = [
@@ -93,8 +106,6 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
             Some("filter hook prerouting priority mangle"),
             &build_for_tunnel_prefixes("goto intercept"),
         ),
-        // While a table is replaced, a packet can pass both tables. That of an earlier release would
-        // proxy a packet with `TRANSIT_MARK`, so it must come first.
         build_chain("output", Some("route hook output priority mangle + 1"), &output.concat()),
         build_chain(
             "forwards",
@@ -146,7 +157,9 @@ pub(super) fn build_update(previous: &str, next: &str) -> String {
     };
     let build_flush = |line: &str| match line.split(' ').collect::<Vec<_>>()[..] {
         ["table", family, name] => Some(format!("flush table {family} {name}\n")),
-        ["set", name, .., "interval;"] => Some(format!("flush set inet nestgate {name}\n")),
+        ["set", name, "{", "type", key_type, "flags", "interval;"] => {
+            Some(build_set_flush(MAIN_TABLE, name, key_type.trim_end_matches(';')))
+        }
         _ => None,
     };
     declarations.into_iter().filter_map(build_flush).collect::<String>() + definitions
@@ -167,7 +180,7 @@ fn build_syn_table(Family { header, loopback, is_ipv6, .. }: &Family) -> String 
     // `dup` lowers the hop limit, but not the sum that the kernel has stored for the whole packet. UDP
     // would then find a wrong checksum. In IPv4, the header's own checksum keeps that sum.
     let increments = (0..=u8::MAX).map(|limit| format!("{limit} : {}", limit.wrapping_add(1)));
-    let increment = is_ipv6.then(|| {
+    let increment = (*is_ipv6 && !*IS_HEADER_READ_ONLY).then(|| {
         format!(
             "ip6 hoplimit set ip6 hoplimit map {{ {} }} ",
             Vec::from_iter(increments).join(", ")
@@ -370,10 +383,7 @@ fn build_guard(inputs: &RuleInputs, plan: &RulePlan, lan_interfaces: &[String]) 
 /// began with that rule, the next sender in each open flow would count as its opener. No packet
 /// passes the chain.
 fn build_tracking_chain(inputs: &RuleInputs, plan: &RulePlan) -> String {
-    let prefixes = &inputs.shop_addresses.own_prefixes;
-    let ipv6_count = prefixes.iter().filter(|prefix| prefix.addr().is_ipv6()).count();
-    let lan_count = plan.lan_names.len().max(ipv6_count).max(prefixes.len() - ipv6_count);
-    let is_needed = inputs.role == Role::Shop && lan_count > 1;
+    let is_needed = inputs.has_several_lans(plan);
     build_chain("tracking", None, is_needed.then(|| "ct state new".to_owned()).as_slice())
 }
 
@@ -530,10 +540,8 @@ fn build_classification(inputs: &RuleInputs) -> Vec<String> {
 
 impl Family {
     fn build_set(&self, name: &str, prefixes: &[IpNet]) -> String {
-        let Self { header, address_type, .. } = self;
-        let elements = self.format_prefixes(prefixes).map(|list| format!("elements = {list};"));
-        let elements = elements.unwrap_or_default();
-        format!("set {name}_{header} {{ type {address_type}; flags interval; {elements} }}")
+        let name = format!("{name}_{}", self.header);
+        build_interval_set(&name, self.address_type, self.format_prefixes(prefixes).as_ref())
     }
 
     /// The condition under which `rule` matches a local application's UDP packet; `None` if never.
@@ -575,6 +583,19 @@ impl Family {
         prefixes.retain(|prefix| prefix.addr().is_ipv6() == self.is_ipv6);
         format_list(&prefixes)
     }
+}
+
+/// The line of a table's block that defines a set with the elements of the anonymous set `list`.
+pub(super) fn build_interval_set(name: &str, key_type: &str, list: Option<&String>) -> String {
+    let elements = list.map(|list| format!("elements = {list};")).unwrap_or_default();
+    format!("set {name} {{ type {key_type}; flags interval; {elements} }}")
+}
+
+/// The commands that leave an empty interval set, whether it exists or not.
+pub(super) fn build_set_flush(table: TableName<'_>, name: &str, key_type: &str) -> String {
+    format!(
+        "add set {table} {name} {{ type {key_type}; flags interval; }}\nflush set {table} {name}\n"
+    )
 }
 
 pub(super) fn format_ports(ranges: &[PortRange]) -> Option<String> {

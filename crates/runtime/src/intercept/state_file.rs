@@ -45,6 +45,11 @@ impl StateFile {
         self.poll_saved();
     }
 
+    /// Writes `value` before it returns, without a thread.
+    pub(super) fn write_value(&self, value: &impl Serialize) -> anyhow::Result<()> {
+        write_file(&self.path, &serde_json::to_vec(value)?)
+    }
+
     /// Whether the disk has the latest value. If not, it makes sure that a thread writes it.
     pub(super) fn poll_saved(&self) -> bool {
         let mut state = self.lock_state();

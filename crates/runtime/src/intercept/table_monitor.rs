@@ -1,53 +1,91 @@
 //! Detects that another program has changed the gateway's nftables tables.
+//!
+//! The kernel notifies every listener of every change. If another program's large transaction
+//! overflows that queue, the tables are compared with their state after the last installation.
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::io;
 
 use anyhow::Context;
-use socket2::Socket;
 
-use super::{MAIN_NFTABLES_TABLE, run_transaction};
-use crate::netlink::{HEADER_LENGTH, Monitor, build_attribute, exchange_message, find_attribute};
-use crate::socket::create_netlink_socket;
+use super::access::{ACCESS_TABLE, STAGED_DENIAL_CHAIN};
+use super::limits::LIMIT_TABLES;
+use super::ruleset::{MAIN_TABLE, SYN_TABLES};
+use super::transaction::{Step, run_in_steps, run_nft};
+use crate::netlink::nftables::{NftablesSocket, TableName, encode_kind};
+use crate::netlink::{HEADER_LENGTH, Monitor};
 
-/// The end of `nfgenmsg`, which follows the netlink header.
-const ATTRIBUTES_START: usize = HEADER_LENGTH + 4;
-/// The attribute with the name of the table, in the messages about a table and all of its parts.
-const NFTA_TABLE_NAME: u16 = 1;
-const NFTA_CHAIN_NAME: u16 = 3;
-const NFTA_GEN_ID: u16 = 1;
+const OWN_TABLES: [TableName<'_>; 6] =
+    [MAIN_TABLE, SYN_TABLES[0], SYN_TABLES[1], ACCESS_TABLE, LIMIT_TABLES[0], LIMIT_TABLES[1]];
+/// Holds the notifications of the gateway's own transaction for 20,000 shops.
+const QUEUE_BYTES: usize = 32 << 20;
 
 pub(super) struct TableMonitor {
     monitor: Monitor,
+    socket: NftablesSocket,
+    /// The hash of each of [`OWN_TABLES`] after its last installation.
+    hashes: [Option<u64>; OWN_TABLES.len()],
+    has_lost_notifications: bool,
     is_damaged: bool,
 }
 
 impl TableMonitor {
     pub(super) fn open() -> anyhow::Result<Self> {
-        Ok(Self { monitor: open_monitor()?, is_damaged: false })
+        let (monitor, socket) = (open_monitor()?, NftablesSocket::open()?);
+        monitor.set_queue_size(QUEUE_BYTES);
+        let hashes = OWN_TABLES.map(|table| hash_table(&socket, table));
+        Ok(Self { monitor, socket, hashes, has_lost_notifications: false, is_damaged: false })
     }
 
     /// Runs `transaction`, and tells its notifications from those of other programs.
     pub(super) fn run_transaction(&mut self, transaction: &str) -> anyhow::Result<()> {
-        let first_generation = read_generation()?;
-        self.is_damaged |= self.monitor.take_changes(is_table_change);
-        run_transaction(transaction)?;
-        let senders = RefCell::new(BTreeSet::new());
-        let has_overflowed = self.monitor.take_changes(|_, message| {
-            // The last field of the header identifies the socket that has requested the change.
-            let sender = message[HEADER_LENGTH - 4..HEADER_LENGTH].to_vec();
-            senders.borrow_mut().extend(is_about_own_table(message).then_some(sender));
-            false
-        });
-        let has_other_transaction = read_generation()?.wrapping_sub(first_generation) > 1;
-        self.is_damaged |= has_other_transaction && (has_overflowed || senders.borrow().len() > 1);
+        self.is_damaged = self.take_damage();
+        run_in_steps(transaction, |step, text| self.run_step(step, text))
+    }
+
+    /// Whether another program has changed a table since the last call.
+    pub(super) fn take_damage(&mut self) -> bool {
+        self.read_foreign_notifications();
+        let has_changed = std::mem::take(&mut self.has_lost_notifications)
+            && self.hashes != OWN_TABLES.map(|table| hash_table(&self.socket, table));
+        std::mem::take(&mut self.is_damaged) || has_changed
+    }
+
+    fn run_step(&mut self, step: Step, text: &str) -> anyhow::Result<()> {
+        let first_generation = self.socket.read_generation()?;
+        self.read_foreign_notifications();
+        run_nft(text)?;
+        for (table, hash) in OWN_TABLES.into_iter().zip(&mut self.hashes) {
+            if step == Step::Commit && text.contains(&format!("table {table}\n")) {
+                *hash = hash_table(&self.socket, table);
+            }
+        }
+        let (senders, has_overflowed) = self.read_notifications();
+        if self.socket.read_generation()?.wrapping_sub(first_generation) > 1 {
+            // After an overflow, the new hashes may include the other transaction's change.
+            self.is_damaged |= senders.len() > 1 || (has_overflowed && step == Step::Commit);
+            self.has_lost_notifications |= has_overflowed;
+        }
         Ok(())
     }
 
-    /// Whether another program may have changed something since the last call.
-    pub(super) fn take_damage(&mut self) -> bool {
-        self.monitor.take_changes(is_table_change) | std::mem::take(&mut self.is_damaged)
+    fn read_foreign_notifications(&mut self) {
+        let (senders, has_overflowed) = self.read_notifications();
+        self.is_damaged |= !senders.is_empty();
+        self.has_lost_notifications |= has_overflowed;
+    }
+
+    /// Returns the sockets that have changed the gateway's tables, and whether the queue has overflowed.
+    fn read_notifications(&self) -> (BTreeSet<Vec<u8>>, bool) {
+        let mut senders = BTreeSet::new();
+        let has_overflowed = self.monitor.take_changes(|kind, message| {
+            if is_table_change(kind, message) {
+                // The last field of the header identifies the socket that has requested the change.
+                senders.insert(message[HEADER_LENGTH - 4..HEADER_LENGTH].to_vec());
+            }
+            false
+        });
+        (senders, has_overflowed)
     }
 }
 
@@ -74,48 +112,27 @@ pub(crate) fn watch_table_deletions(
     Ok(())
 }
 
-/// Asks the kernel directly, because running `nft` this often would cost milliseconds of CPU time.
-/// A worker must keep it open, because closing it waits for a running transaction.
-pub(crate) struct TableProbe(Socket);
+/// Tells a worker whether the rules are missing.
+pub(crate) struct TableProbe(NftablesSocket);
 
 impl TableProbe {
     pub(crate) fn open() -> io::Result<Self> {
-        create_netlink_socket(libc::NETLINK_NETFILTER).map(Self)
+        NftablesSocket::open().map(Self)
     }
 
     /// Asks for the chain with the TPROXY rules. The transaction that restores the table first creates
     /// and deletes an empty one, which the kernel reports as present until the commit.
     pub(crate) fn is_main_table_absent(&self) -> bool {
-        let chain = build_attribute(NFTA_CHAIN_NAME, b"proxy\0");
-        self.is_object_absent(libc::NFT_MSG_GETCHAIN, MAIN_NFTABLES_TABLE, &chain).unwrap_or(false)
-    }
-
-    /// Whether the request `kind` for `table`, with further `attributes`, finds nothing.
-    fn is_object_absent(
-        &self,
-        kind: libc::c_int,
-        table: &str,
-        attributes: &[u8],
-    ) -> io::Result<bool> {
-        let table = build_attribute(NFTA_TABLE_NAME, format!("{table}\0").as_bytes());
-        match self.send_request(kind, &[&table, attributes].concat()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
-            result => result.map(|_| false),
-        }
-    }
-
-    /// Returns the attributes in the first bytes of the answer.
-    pub(super) fn send_request(&self, kind: libc::c_int, attributes: &[u8]) -> io::Result<Vec<u8>> {
-        let kind = (libc::NFNL_SUBSYS_NFTABLES << 8 | kind) as u16;
-        let request = [&[libc::NFPROTO_INET as u8, 0, 0, 0], attributes].concat();
-        let mut answer = [0; 256];
-        let length = exchange_message(&self.0, kind, 0, &request, &mut answer)?;
-        Ok(answer.get(ATTRIBUTES_START..length).unwrap_or_default().to_vec())
+        self.0.is_absent(MAIN_TABLE, Some("proxy")).unwrap_or(false)
     }
 }
 
-pub(super) fn is_table_absent(name: &str) -> io::Result<bool> {
-    TableProbe::open()?.is_object_absent(libc::NFT_MSG_GETTABLE, name, &[])
+pub(super) fn is_table_absent(table: TableName<'_>) -> io::Result<bool> {
+    NftablesSocket::open()?.is_absent(table, None)
+}
+
+fn hash_table(socket: &NftablesSocket, table: TableName<'_>) -> Option<u64> {
+    socket.hash_table(table, STAGED_DENIAL_CHAIN).ok()
 }
 
 fn open_monitor() -> anyhow::Result<Monitor> {
@@ -124,19 +141,10 @@ fn open_monitor() -> anyhow::Result<Monitor> {
 }
 
 /// Whether a notification concerns the gateway's tables. A saved firewall can also only add to them.
-fn is_table_change(_kind: u16, message: &[u8]) -> bool {
-    is_about_own_table(message)
-}
-
-fn is_about_own_table(message: &[u8]) -> bool {
-    let name = message.get(ATTRIBUTES_START..).and_then(|it| find_attribute(it, NFTA_TABLE_NAME));
-    name.is_some_and(|name| name.starts_with(MAIN_NFTABLES_TABLE.as_bytes()))
-}
-
-/// The number that each transaction in this network namespace increases by one.
-pub(super) fn read_generation() -> anyhow::Result<u32> {
-    let attributes = TableProbe::open()?.send_request(libc::NFT_MSG_GETGEN, &[]);
-    let attributes = attributes.context("cannot read the generation of the nftables ruleset")?;
-    let bytes = find_attribute(&attributes, NFTA_GEN_ID).and_then(|value| value.first_chunk());
-    Ok(u32::from_be_bytes(*bytes.context("the kernel's answer has no NFTA_GEN_ID")?))
+fn is_table_change(kind: u16, message: &[u8]) -> bool {
+    // Another thread of the gateway changes the refused sources.
+    let is_refusal =
+        [libc::NFT_MSG_NEWSETELEM, libc::NFT_MSG_DELSETELEM].map(encode_kind).contains(&kind)
+            && LIMIT_TABLES[0].matches_message(message);
+    !is_refusal && OWN_TABLES.iter().any(|table| table.matches_message(message))
 }

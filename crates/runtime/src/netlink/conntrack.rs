@@ -1,26 +1,26 @@
 //! Requests to the kernel's connection tracking table (`linux/netfilter/nfnetlink_conntrack.h`).
 
-use std::io::{self, Read};
+use std::io;
 use std::net::IpAddr;
 
 use nestgate_wire::FlowTuple;
 use socket2::Socket;
 
 use super::{
-    BUFFER_SIZE, HEADER_LENGTH, build_attribute, exchange_message, find_attribute, split_messages,
+    ATTRIBUTES_OFFSET, BUFFER_SIZE, HEADER_LENGTH, build_attribute, dump_messages,
+    exchange_message, find_attribute, find_number,
 };
 use crate::socket::create_netlink_socket;
 
 const GET_ENTRY: u16 = (libc::NFNL_SUBSYS_CTNETLINK as u16) << 8 | 1;
 const DELETE_ENTRY: u16 = GET_ENTRY + 1;
-/// The attributes follow `nlmsghdr` and `nfgenmsg`.
-const ATTRIBUTES_OFFSET: usize = HEADER_LENGTH + 4;
 
 const CTA_TUPLE_ORIG: u16 = 1;
 const CTA_TUPLE_REPLY: u16 = 2;
 const CTA_STATUS: u16 = 3;
 const CTA_PROTOINFO: u16 = 4;
 const CTA_TIMEOUT: u16 = 7;
+const CTA_ID: u16 = 12;
 const CTA_ZONE: u16 = 18;
 const CTA_TUPLE_IP: u16 = 1;
 const CTA_TUPLE_PROTO: u16 = 2;
@@ -31,7 +31,10 @@ const CTA_PROTO_NUM: u16 = 1;
 const CTA_PROTO_SRC_PORT: u16 = 2;
 const CTA_PROTO_DST_PORT: u16 = 3;
 const CTA_PROTOINFO_TCP: u16 = 1;
+const CTA_PROTOINFO_TCP_STATE: u16 = 1;
 const CTA_PROTOINFO_TCP_WSCALE_ORIGINAL: u16 = 2;
+/// `TCP_CONNTRACK_TIME_WAIT` and `TCP_CONNTRACK_CLOSE`.
+const CLOSED_TCP_STATES: [u8; 2] = [7, 8];
 const IPS_SEEN_REPLY: u32 = 1 << 1;
 const IPS_SRC_NAT: u32 = 1 << 4;
 
@@ -97,10 +100,42 @@ impl ConntrackSocket {
         &self,
         is_selected: impl Fn(IpAddr) -> bool,
     ) -> io::Result<usize> {
-        let (mut buffer, mut deletions) = ([0; BUFFER_SIZE], Vec::new());
-        self.dump_source_translations(|it| deletions.extend(build_deletion(it, &is_selected)))?;
-        let flags = libc::NLM_F_ACK as u16;
-        for request in &deletions {
+        let mut deletions = Vec::new();
+        self.dump_source_translations(|(family, attributes)| {
+            if find_addresses(family, attributes, CTA_TUPLE_REPLY)
+                .is_some_and(|it| is_selected(it[0]))
+            {
+                deletions.extend(build_deletion(family, attributes));
+            }
+        })?;
+        self.send_deletions(&deletions)
+    }
+
+    /// Deletes the entries of closed TCP connections, and returns their number. Passes the opener
+    /// of every other entry.
+    pub(crate) fn delete_closed_entries(
+        &self,
+        mut handle_opener: impl FnMut(IpAddr),
+    ) -> io::Result<usize> {
+        let mut deletions = Vec::new();
+        dump_messages(&self.0, GET_ENTRY, &build_body(libc::AF_UNSPEC as u8, &[]), |message| {
+            let (family, attributes) = (message[HEADER_LENGTH], &message[ATTRIBUTES_OFFSET..]);
+            let state = find_nested(
+                attributes,
+                &[CTA_PROTOINFO, CTA_PROTOINFO_TCP, CTA_PROTOINFO_TCP_STATE],
+            );
+            if state.and_then(<[u8]>::first).is_some_and(|it| CLOSED_TCP_STATES.contains(it)) {
+                deletions.extend(build_deletion(family, attributes));
+            } else if let Some([opener, _]) = find_addresses(family, attributes, CTA_TUPLE_ORIG) {
+                handle_opener(opener);
+            }
+        })?;
+        self.send_deletions(&deletions)
+    }
+
+    fn send_deletions(&self, deletions: &[Vec<u8>]) -> io::Result<usize> {
+        let (mut buffer, flags) = ([0; BUFFER_SIZE], libc::NLM_F_ACK as u16);
+        for request in deletions {
             match exchange_message(&self.0, DELETE_ENTRY, flags, request, &mut buffer) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ => {}
@@ -117,7 +152,7 @@ impl ConntrackSocket {
         self.dump_source_translations(|(family, attributes)| {
             let zone = find_nested(attributes, &[CTA_TUPLE_ORIG, CTA_TUPLE_ZONE]);
             if let Some(zone) = zone.and_then(|it| it.first_chunk())
-                && let Some([_, source]) = find_reply_addresses(family, attributes)
+                && let Some([_, source]) = find_addresses(family, attributes, CTA_TUPLE_REPLY)
             {
                 handle_flow(u16::from_be_bytes(*zone), source);
             }
@@ -131,29 +166,20 @@ impl ConntrackSocket {
     ) -> io::Result<()> {
         // Older kernels ignore this filter.
         let filter = build_attribute(CTA_STATUS, &IPS_SRC_NAT.to_be_bytes());
-        let (request, flags) = (build_body(libc::AF_UNSPEC as u8, &filter), libc::NLM_F_DUMP);
-        let mut buffer = [0; BUFFER_SIZE];
-        let mut length = exchange_message(&self.0, GET_ENTRY, flags as u16, &request, &mut buffer)?;
-        loop {
-            for (kind, message) in split_messages(&buffer[..length]) {
-                if kind < libc::NLMSG_MIN_TYPE as u16 {
-                    return Ok(());
-                }
-                let attributes = message.get(ATTRIBUTES_OFFSET..).unwrap_or_default();
-                if find_number(attributes, CTA_STATUS).is_some_and(|it| it & IPS_SRC_NAT != 0) {
-                    handle_entry((message[HEADER_LENGTH], attributes));
-                }
+        dump_messages(&self.0, GET_ENTRY, &build_body(libc::AF_UNSPEC as u8, &filter), |message| {
+            let attributes = message.get(ATTRIBUTES_OFFSET..).unwrap_or_default();
+            if find_number(attributes, CTA_STATUS).is_some_and(|it| it & IPS_SRC_NAT != 0) {
+                handle_entry((message[HEADER_LENGTH], attributes));
             }
-            length = (&self.0).read(&mut buffer)?;
-        }
+        })
     }
 }
 
-/// The source and the destination of an entry's replies.
-fn find_reply_addresses(family: u8, attributes: &[u8]) -> Option<[IpAddr; 2]> {
+/// The source and the destination in an entry's attribute `tuple`.
+fn find_addresses(family: u8, attributes: &[u8], tuple: u16) -> Option<[IpAddr; 2]> {
     let is_ipv6 = family == libc::AF_INET6 as u8;
     let [source, destination] = CTA_IP_ADDRESSES[usize::from(is_ipv6)].map(|kind| {
-        let octets = find_nested(attributes, &[CTA_TUPLE_REPLY, CTA_TUPLE_IP, kind])?;
+        let octets = find_nested(attributes, &[tuple, CTA_TUPLE_IP, kind])?;
         match is_ipv6 {
             true => octets.first_chunk::<16>().copied().map(IpAddr::from),
             false => octets.first_chunk::<4>().copied().map(IpAddr::from),
@@ -162,16 +188,13 @@ fn find_reply_addresses(family: u8, attributes: &[u8]) -> Option<[IpAddr; 2]> {
     Some([source?, destination?])
 }
 
-/// The request that deletes an entry, if its flow's destination satisfies `is_selected`.
-fn build_deletion(
-    (family, attributes): (u8, &[u8]),
-    is_selected: impl Fn(IpAddr) -> bool,
-) -> Option<Vec<u8>> {
-    find_reply_addresses(family, attributes)
-        .filter(|[destination, _]| is_selected(*destination))?;
+/// The request that deletes an entry, and no later one with the same tuple.
+fn build_deletion(family: u8, attributes: &[u8]) -> Option<Vec<u8>> {
     let mut key = build_nested(CTA_TUPLE_ORIG, find_attribute(attributes, CTA_TUPLE_ORIG)?);
-    if let Some(zone) = find_attribute(attributes, CTA_ZONE) {
-        key.extend(build_attribute(CTA_ZONE, zone));
+    for kind in [CTA_ZONE, CTA_ID] {
+        key.extend(
+            find_attribute(attributes, kind).into_iter().flat_map(|it| build_attribute(kind, it)),
+        );
     }
     Some(build_body(family, &key))
 }
@@ -187,8 +210,4 @@ fn build_nested(kind: u16, attributes: &[u8]) -> Vec<u8> {
 
 fn find_nested<'a>(attributes: &'a [u8], path: &[u16]) -> Option<&'a [u8]> {
     path.iter().try_fold(attributes, |attributes, kind| find_attribute(attributes, *kind))
-}
-
-fn find_number(attributes: &[u8], kind: u16) -> Option<u32> {
-    Some(u32::from_be_bytes(*find_attribute(attributes, kind)?.first_chunk()?))
 }

@@ -13,6 +13,7 @@ use super::versions::VersionLog;
 use crate::admin::SnapshotSource;
 use crate::config::GatewayConfig;
 use crate::health::{Severity, Subject, find_connectivity_fault, has_working_tunnel};
+use crate::intercept::find_table_fault;
 use crate::intercept::firewall::{FirewallMonitor, has_staged_denial};
 use crate::service_manager::notify_service_manager;
 use crate::shop_history::check_history;
@@ -100,6 +101,7 @@ impl Monitor {
         let fault = fault.or(check_history()).or_else(|| check_disk(&self.state_directory));
         health.record_check(Subject::STATE_DIRECTORY, fault);
         health.record_check(Subject::FLOW_LOG, log.get_failure());
+        health.record_check(Subject::KERNEL_TABLES, find_table_fault());
         if self.role != Role::Hub {
             let fault = uninstalled.map(|version| {
                 format!("policy version {version} is unacknowledged, because its rules cannot be installed; the log has the cause")

@@ -8,8 +8,8 @@ use nestgate_policy::PortRange;
 use nestgate_wire::hash_with_label;
 
 use super::{ACCESS_TABLE, DELETE_ACCESS_TABLE};
-use crate::intercept::ruleset::{Family, format_ports};
-use crate::intercept::run_tool;
+use crate::intercept::ruleset::{Family, build_interval_set, build_set_flush, format_ports};
+use crate::netlink::nftables::NftablesSocket;
 
 /// The name of the set with each nftables type and list of elements.
 #[derive(Default)]
@@ -48,15 +48,20 @@ impl NamedSets {
         format!("@{}", self.0.entry((key_type, list)).or_insert(name))
     }
 
-    /// The commands that give each set its elements.
-    pub(super) fn build_commands(&self) -> String {
-        let build_set = |((key_type, list), name): (&(&str, String), &String)| {
-            let set = format!("inet {ACCESS_TABLE} {name}");
-            format!(
-                "add set {set} {{ type {key_type}; flags interval; }}\nflush set {set}\nadd element {set} {list}\n"
-            )
-        };
-        self.0.iter().map(build_set).collect()
+    /// The commands that empty each set.
+    pub(super) fn build_flushes(&self) -> String {
+        self.0
+            .iter()
+            .map(|((key_type, _), name)| build_set_flush(ACCESS_TABLE, name, key_type))
+            .collect()
+    }
+
+    /// The lines of the table's block that give each set its elements.
+    pub(super) fn build_definitions(&self) -> String {
+        self.0
+            .iter()
+            .map(|((key_type, list), name)| build_interval_set(name, key_type, Some(list)) + "\n")
+            .collect()
     }
 }
 
@@ -65,15 +70,12 @@ pub(in crate::intercept) fn build_set_deletions(transaction: &str) -> String {
     if transaction == DELETE_ACCESS_TABLE {
         return String::new();
     }
-    let prefix = format!("flush set inet {ACCESS_TABLE} ");
+    let prefix = format!("flush set {ACCESS_TABLE} ");
     let used = BTreeSet::from_iter(transaction.lines().filter_map(|it| it.strip_prefix(&prefix)));
-    // nft 1.0.6 lists the sets of all tables even if the command names one. Unused sets match nothing.
-    let listing = run_tool("nft", &["--terse", "list", "sets", "inet"], "").unwrap_or_default();
-    let header = format!("table inet {ACCESS_TABLE} {{");
-    let lines = listing.lines().skip_while(|line| *line != header).take_while(|line| *line != "}");
-    let names = lines.filter_map(|it| it.trim().strip_prefix("set ")?.strip_suffix(" {"));
-    let unused = names.filter(|name| !used.contains(name));
-    unused.map(|name| format!("delete set inet {ACCESS_TABLE} {name}\n")).collect()
+    // Unused sets match nothing, so an error does no harm.
+    let names = NftablesSocket::open().and_then(|socket| socket.list_sets(ACCESS_TABLE, 0));
+    let unused = names.into_iter().flatten().filter(|name| !used.contains(name.as_str()));
+    unused.map(|name| format!("delete set {ACCESS_TABLE} {name}\n")).collect()
 }
 
 #[cfg(test)]
@@ -93,8 +95,8 @@ mod tests {
             add_ports(&[(443, 443), (80, 90), (85, 86)]),
             add_ports(&[(80, 90), (443, 443)])
         );
-        let commands = sets.build_commands();
-        assert_eq!(commands.lines().count(), 3);
-        assert!(commands.ends_with(" { 80-90, 443 }\n"), "{commands}");
+        let definitions = sets.build_definitions();
+        assert_eq!(definitions.lines().count(), 1);
+        assert!(definitions.ends_with(" { 80-90, 443 }; }\n"), "{definitions}");
     }
 }
