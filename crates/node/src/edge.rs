@@ -1,6 +1,7 @@
 //! What shops and connectors share: the table of sessions.
 
 mod api;
+mod call_stage;
 mod calls;
 mod candidate;
 mod datagram_flows;
@@ -41,6 +42,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
 
 pub use self::api::Edge;
+use self::call_stage::CallStage;
 use self::calls::CallTable;
 pub(crate) use self::candidate::LinkKinds;
 pub(crate) use self::drain::Drain;
@@ -110,6 +112,7 @@ pub(crate) struct SessionTable<State> {
     next_handle: u64,
     /// When each session needs its next turn.
     turn_timers: WorkQueue,
+    call_stage: CallStage,
     receive_stage: ReceiveStage,
     send_stage: SendStage,
     /// The counters of sessions that have ended, and of packets that reached none.
@@ -149,6 +152,7 @@ impl<State> SessionTable<State> {
             flows: FxHashMap::default(),
             next_handle: 1,
             turn_timers: WorkQueue::default(),
+            call_stage: CallStage::default(),
             receive_stage: ReceiveStage::default(),
             send_stage: SendStage::default(),
             counters: Default::default(),
@@ -190,7 +194,7 @@ impl<State> SessionTable<State> {
             state,
             selector: PathSelector::default(),
             rules: Default::default(),
-            needs_routes: true,
+            routes_at: Timestamp::ZERO,
             held_packets: std::array::from_fn(|_| HeldPackets::new(now)),
             openings_limited_until: Timestamp::ZERO,
             handles: FxHashMap::default(),

@@ -1,6 +1,7 @@
 //! Application datagrams: their age limit, encoding and outcomes.
 
 mod clock;
+mod flows;
 mod queue;
 mod receiver;
 #[cfg(test)]
@@ -11,15 +12,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nestgate_wire::{
-    Class, ClassCounters, MAX_REALTIME_AGE, SpareCapacity, Timestamp, encode_record,
+    Class, ClassCounters, MAX_REALTIME_AGE, SpareCapacity, Timestamp, encode_record, prefetch_value,
 };
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::clock::Arrival;
 use self::clock::{ClockHistory, PeerClock};
+pub(crate) use self::flows::{DatagramFlow, DatagramFlows};
 pub(crate) use self::queue::TransitTime;
 use self::queue::{FairQueue, QueuedDatagram};
-pub(crate) use self::receiver::{DatagramReceiver, ReceiptLog};
+pub(crate) use self::receiver::ReceiptLog;
 use crate::flow_descriptor::{FlowId, FlowProfile};
 use crate::message::{ApplicationHeader, DatagramHeader, DatagramReceipt};
 
@@ -44,6 +46,8 @@ const MAX_PAYLOAD: usize = 65_527;
 const MAX_UNACKNOWLEDGED_COUNT: usize = 1 << 17;
 /// The payload bytes kept for an ICMP error.
 const PREFIX_LENGTH: usize = 64;
+/// The longest record with an [`ApplicationHeader`].
+const MAX_HEADER_LENGTH: usize = 36;
 /// A wire deadline is nanoseconds shifted right by this.
 const DEADLINE_SHIFT: u32 = 16;
 
@@ -82,34 +86,44 @@ pub struct UndeliveredDatagram {
     pub payload_prefix: Vec<u8>,
 }
 
-impl UndeliveredDatagram {
-    fn new(datagram: &QueuedDatagram) -> Self {
-        let length = datagram.payload.len();
-        let payload_prefix = datagram.payload[..length.min(PREFIX_LENGTH)].to_vec();
-        Self { flow: datagram.flow, length, payload_prefix }
-    }
+/// A datagram or a fragment that has its sequence number.
+pub(crate) struct DatagramFrame {
+    pub(crate) header: ApplicationHeader,
+    pub(crate) realtime: bool,
+    pub(crate) received_at: Timestamp,
+    pub(crate) payload: Vec<u8>,
 }
 
-/// An encoded datagram or fragment.
-pub(crate) struct DatagramFrame {
-    pub(crate) flow: FlowId,
-    pub(crate) realtime: bool,
-    pub(crate) is_fragment: bool,
-    pub(crate) received_at: Timestamp,
-    pub(crate) bytes: Bytes,
+impl DatagramFrame {
+    pub(crate) fn encode(&self, buffer: &mut Vec<u8>) {
+        buffer.reserve(MAX_HEADER_LENGTH + self.payload.len());
+        encode_record(&DatagramHeader::Application(self.header), buffer);
+        buffer.extend_from_slice(&self.payload);
+    }
 }
 
 /// Queues datagrams, and follows each until it has exactly one outcome.
 #[derive(Default)]
+#[repr(C, align(64))]
 pub(crate) struct DatagramSender {
-    pub(crate) peer_clock: PeerClock,
-    pub(crate) outcomes: Outcomes,
-    queues: [FairQueue; 4],
-    /// Per class, the unsent fragments of the latest datagram that left its queue.
-    fragments: [VecDeque<DatagramFrame>; 4],
     /// One entry per sequence number from `first_sequence`; `None` once the outcome is known.
     unacknowledged: VecDeque<Option<SentDatagram>>,
     first_sequence: u64,
+    /// The buffer of an earlier voice datagram, which the next one reuses.
+    pub(crate) spare_payload: Vec<u8>,
+    queues: [ClassQueue; 4],
+    /// A bit for each class whose queue may hold datagrams.
+    queued_classes: u8,
+    pub(crate) outcomes: Outcomes,
+    pub(crate) peer_clock: PeerClock,
+}
+
+#[derive(Default)]
+#[repr(C, align(64))]
+struct ClassQueue {
+    /// The unsent fragments of the latest datagram that left `datagrams`.
+    fragments: VecDeque<DatagramFrame>,
+    datagrams: FairQueue,
 }
 
 /// The part of a [`DatagramSender`] that outlives an upgrade.
@@ -123,10 +137,33 @@ pub(crate) struct DatagramState {
     clock: ClockHistory,
 }
 
+/// What an outcome needs of a datagram.
 struct SentDatagram {
-    datagram: UndeliveredDatagram,
-    class: Class,
+    flow: FlowId,
     lost_at: Timestamp,
+    length: u16,
+    class: Class,
+    prefix: [u8; PREFIX_LENGTH],
+}
+
+impl SentDatagram {
+    /// `payload` can be only the start of the datagram's `length` bytes.
+    fn new(flow: FlowId, class: Class, length: usize, payload: &[u8], lost_at: Timestamp) -> Self {
+        let mut prefix = [0; PREFIX_LENGTH];
+        let prefix_length = payload.len().min(PREFIX_LENGTH);
+        prefix[..prefix_length].copy_from_slice(&payload[..prefix_length]);
+        Self { flow, lost_at, length: length as u16, class, prefix }
+    }
+
+    fn from_queued(class: Class, queued: &QueuedDatagram) -> Self {
+        Self::new(queued.flow, class, queued.payload.len(), &queued.payload, queued.expires_at)
+    }
+
+    fn to_undelivered(&self) -> UndeliveredDatagram {
+        let length = usize::from(self.length);
+        let payload_prefix = self.prefix[..length.min(PREFIX_LENGTH)].to_vec();
+        UndeliveredDatagram { flow: self.flow, length, payload_prefix }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -138,22 +175,23 @@ enum Outcome {
 
 /// What has become of the accepted datagrams.
 #[derive(Default)]
+#[repr(C)]
 pub(crate) struct Outcomes {
-    pub(crate) counters: [ClassCounters; 4],
     /// The datagrams whose senders have not been told yet.
     pub(crate) undelivered: VecDeque<UndeliveredDatagram>,
+    pub(crate) counters: [ClassCounters; 4],
 }
 
 impl Outcomes {
-    fn record(&mut self, class: Class, datagram: UndeliveredDatagram, outcome: Outcome) {
-        let counters = &mut self.counters[class as usize];
+    fn record(&mut self, datagram: &SentDatagram, outcome: Outcome) {
+        let counters = &mut self.counters[datagram.class as usize];
         match outcome {
             Outcome::Delivered => counters.datagrams_delivered += 1,
             Outcome::Expired => counters.datagrams_expired += 1,
             Outcome::Lost => counters.datagrams_lost += 1,
         }
         if outcome != Outcome::Delivered {
-            self.undelivered.push_back(datagram);
+            self.undelivered.push_back(datagram.to_undelivered());
         }
     }
 }
@@ -161,19 +199,20 @@ impl Outcomes {
 impl DatagramSender {
     /// Copies what a new process needs. There, the queued datagrams count as sent and lost.
     pub(crate) fn export_state(&self) -> DatagramState {
-        let sent = (self.unacknowledged.iter())
-            .map(|sent| sent.as_ref().map(|sent| (sent.class, sent.datagram.clone())));
-        let queued = Class::ALL.into_iter().zip(&self.queues).flat_map(|(class, queue)| {
-            queue.iter().map(move |queued| Some((class, UndeliveredDatagram::new(queued))))
+        let queues = Class::ALL.into_iter().zip(&self.queues);
+        let queued = queues.flat_map(|(class, queue)| {
+            queue.datagrams.iter().map(move |it| Some(SentDatagram::from_queued(class, it)))
         });
-        let sent_deadlines = (self.unacknowledged.iter())
-            .map(|sent| sent.as_ref().map_or(Timestamp::ZERO, |sent| sent.lost_at));
-        let queued_deadlines =
-            self.queues.iter().flat_map(FairQueue::iter).map(|queued| queued.expires_at);
+        let queued: Vec<_> = queued.collect();
+        let entries = self.unacknowledged.iter().chain(&queued).map(|entry| match entry {
+            Some(sent) => (Some((sent.class, sent.to_undelivered())), sent.lost_at),
+            None => (None, Timestamp::ZERO),
+        });
+        let (unacknowledged, receipt_deadlines) = entries.unzip();
         DatagramState {
-            receipt_deadlines: sent_deadlines.chain(queued_deadlines).collect(),
+            receipt_deadlines,
             first_sequence: self.first_sequence,
-            unacknowledged: sent.chain(queued).collect(),
+            unacknowledged,
             clock: self.peer_clock.export_history(),
         }
     }
@@ -183,7 +222,8 @@ impl DatagramSender {
         let deadlines =
             state.receipt_deadlines.into_iter().chain(std::iter::repeat(now + RECEIPT_TIMEOUT));
         let entries = state.unacknowledged.into_iter().zip(deadlines).map(|(sent, lost_at)| {
-            sent.map(|(class, datagram)| SentDatagram { datagram, class, lost_at })
+            let (class, UndeliveredDatagram { flow, length, payload_prefix }) = sent?;
+            Some(SentDatagram::new(flow, class, length, &payload_prefix, lost_at))
         });
         self.first_sequence = state.first_sequence;
         self.unacknowledged = entries.collect();
@@ -202,92 +242,92 @@ impl DatagramSender {
         let FlowProfile { class, realtime, .. } = profile;
         let expires_at =
             received_at + if realtime { REALTIME_AGE_LIMIT } else { ORDINARY_AGE_LIMIT };
-        if realtime {
+        if realtime && self.queued_classes & !(1 << class as u8) != 0 {
             self.drop_from_other_classes(flow, class);
         }
+        self.queued_classes |= 1 << class as u8;
+        let mut buffer = match class {
+            Class::Voice => std::mem::take(&mut self.spare_payload),
+            _ => Vec::new(),
+        };
+        payload.clone_into(&mut buffer);
         let is_queued = self.unacknowledged.len() < MAX_UNACKNOWLEDGED_COUNT
             && payload.len() <= MAX_PAYLOAD
-            && self.queues[class as usize].push(QueuedDatagram {
+            && self.queues[class as usize].datagrams.push(QueuedDatagram {
                 flow,
                 realtime,
                 traffic_class,
                 received_at,
                 queued_at: now,
                 expires_at,
-                payload: payload.to_vec(),
+                payload: buffer,
             });
         is_queued.then_some(()).ok_or(DatagramRefusal::QueueFull)
     }
 
     pub(crate) fn get_queued_bytes(&self, class: Class) -> usize {
-        self.queues[class as usize].get_queued_bytes()
+        self.queues[class as usize].datagrams.get_queued_bytes()
     }
 
     pub(crate) fn release_spare_capacity(&mut self) {
         self.unacknowledged.release_spare_capacity();
         self.outcomes.undelivered.release_spare_capacity();
-        self.queues.iter_mut().for_each(FairQueue::release_spare_capacity);
+        self.queues.iter_mut().for_each(|queue| queue.datagrams.release_spare_capacity());
     }
 
     pub(crate) fn is_flow_queued(&self, class: Class, flow: FlowId) -> bool {
-        self.queues[class as usize].has_flow(flow)
+        self.queues[class as usize].datagrams.has_flow(flow)
     }
 
     /// Whether `class` has a datagram that can be sent.
     pub(crate) fn has_queued(&self, class: Class) -> bool {
-        !(self.queues[class as usize].is_empty() && self.fragments[class as usize].is_empty())
-            && self.peer_clock.is_known()
+        let ClassQueue { fragments, datagrams } = &self.queues[class as usize];
+        !(datagrams.is_empty() && fragments.is_empty()) && self.peer_clock.is_known()
     }
 
-    /// Encodes the next datagram or fragment of `class`. One that would expire on the way is dropped.
+    /// Numbers the next datagram or fragment of `class`. One that would expire on the way is dropped.
     pub(crate) fn pop_frame(
         &mut self,
         now: Timestamp,
         class: Class,
         transit_time: TransitTime,
     ) -> Option<DatagramFrame> {
-        let fragments = &mut self.fragments[class as usize];
+        let ClassQueue { fragments, datagrams } = &mut self.queues[class as usize];
         if !fragments.is_empty() {
             return fragments.pop_front();
         }
-        let queued = self.queues[class as usize].pop(
-            now,
-            transit_time,
-            class != Class::Voice,
-            |dropped| {
-                self.outcomes.record(class, UndeliveredDatagram::new(&dropped), Outcome::Expired)
-            },
-        )?;
-        let QueuedDatagram { flow, realtime, traffic_class, expires_at, ref payload, .. } = queued;
+        let queued = datagrams.pop(now, transit_time, class != Class::Voice, |dropped| {
+            self.outcomes.record(&SentDatagram::from_queued(class, &dropped), Outcome::Expired)
+        })?;
+        let QueuedDatagram { flow, realtime, traffic_class, received_at, expires_at, .. } = queued;
         let sequence = self.first_sequence + self.unacknowledged.len() as u64;
         self.unacknowledged.push_back(Some(SentDatagram {
-            datagram: UndeliveredDatagram::new(&queued),
-            class,
             lost_at: (expires_at + RECEIPT_TIMEOUT).min(now + MAX_RECEIPT_WAIT),
+            ..SentDatagram::from_queued(class, &queued)
         }));
         let deadline = self.peer_clock.translate(expires_at)? >> DEADLINE_SHIFT;
-        let encode_frame = |fragment, payload: &[u8]| {
-            let header = ApplicationHeader { flow, sequence, deadline, fragment, traffic_class };
-            let mut bytes = Vec::with_capacity(payload.len() + 32);
-            encode_record(&DatagramHeader::Application(header), &mut bytes);
-            bytes.extend_from_slice(payload);
-            DatagramFrame {
-                flow,
-                realtime,
-                received_at: queued.received_at,
-                is_fragment: header.fragment.is_some(),
-                bytes: bytes.into(),
-            }
+        let make_frame = |fragment, payload| DatagramFrame {
+            header: ApplicationHeader { flow, sequence, deadline, fragment, traffic_class },
+            realtime,
+            received_at,
+            payload,
         };
-        if payload.len() <= MAX_WHOLE_LENGTH {
-            return Some(encode_frame(None, payload));
+        if queued.payload.len() <= MAX_WHOLE_LENGTH {
+            return Some(make_frame(None, queued.payload));
         }
-        let pieces = payload.chunks(FRAGMENT_LENGTH);
+        let pieces = queued.payload.chunks(FRAGMENT_LENGTH);
         let count = pieces.len() as u8;
         fragments.extend(
-            pieces.zip(0..).map(|(piece, index)| encode_frame(Some((index, count)), piece)),
+            pieces.zip(0..).map(|(piece, index)| make_frame(Some((index, count)), piece.to_vec())),
         );
         fragments.pop_front()
+    }
+
+    /// Starts to load what the next voice datagram reads and writes.
+    pub(crate) fn prefetch_call_state(&self) {
+        prefetch_value(&self.queues[Class::Voice as usize]);
+        prefetch_value(&self.queued_classes);
+        self.peer_clock.prefetch_bounds();
     }
 
     /// Completes a received datagram, whose header has a deadline on the local raw clock.
@@ -337,17 +377,19 @@ impl DatagramSender {
     pub(crate) fn reset(&mut self) {
         self.expire_queued(Timestamp::MAX);
         self.handle_timeout(Timestamp::MAX);
-        self.fragments = Default::default();
+        self.queues.iter_mut().for_each(|queue| queue.fragments.clear());
         self.peer_clock.reset();
     }
 
     /// Drops the queued datagrams of a closed flow, and counts all without a receipt as lost.
     pub(crate) fn discard_flow(&mut self, flow: FlowId) {
         self.drop_queued(|queued| queued.flow == flow, Outcome::Lost);
-        self.fragments.iter_mut().for_each(|frames| frames.retain(|frame| frame.flow != flow));
+        self.queues
+            .iter_mut()
+            .for_each(|it| it.fragments.retain(|frame| frame.header.flow != flow));
         let sequences: Vec<_> = (self.first_sequence..)
             .zip(&self.unacknowledged)
-            .filter(|(_, sent)| sent.as_ref().is_some_and(|sent| sent.datagram.flow == flow))
+            .filter(|(_, sent)| sent.as_ref().is_some_and(|sent| sent.flow == flow))
             .map(|(sequence, _)| sequence)
             .collect();
         sequences.into_iter().for_each(|sequence| self.resolve(sequence, Outcome::Lost));
@@ -356,26 +398,28 @@ impl DatagramSender {
     /// Drops what `flow` queued before a policy moved it to `class`. Sequence numbers are assigned
     /// on departure, so the receiver could not tell that those datagrams were overtaken.
     fn drop_from_other_classes(&mut self, flow: FlowId, class: Class) {
-        let is_queued_in =
-            |other: Class| other != class && self.queues[other as usize].has_flow(flow);
-        if Class::ALL.into_iter().any(is_queued_in) {
+        if Class::ALL.into_iter().any(|other| other != class && self.is_flow_queued(other, flow)) {
             self.drop_queued(|queued| queued.flow == flow, Outcome::Expired);
         }
     }
 
     fn drop_queued(&mut self, is_dropped: impl Fn(&QueuedDatagram) -> bool, outcome: Outcome) {
         for (class, queue) in Class::ALL.into_iter().zip(&mut self.queues) {
-            queue.drop_oldest(&is_dropped, |dropped| {
-                self.outcomes.record(class, UndeliveredDatagram::new(&dropped), outcome)
-            });
+            if self.queued_classes & 1 << class as u8 != 0 {
+                queue.datagrams.drop_oldest(&is_dropped, |dropped| {
+                    self.outcomes.record(&SentDatagram::from_queued(class, &dropped), outcome)
+                });
+                self.queued_classes ^= u8::from(queue.datagrams.is_empty()) << class as u8;
+            }
         }
     }
 
     fn resolve(&mut self, sequence: u64, outcome: Outcome) {
         let index = sequence.checked_sub(self.first_sequence);
-        let sent = index.and_then(|index| self.unacknowledged.get_mut(index as usize)?.take());
-        let Some(SentDatagram { datagram, class, .. }) = sent else { return };
-        self.outcomes.record(class, datagram, outcome);
+        let entry = index.and_then(|index| self.unacknowledged.get_mut(index as usize));
+        let Some(entry) = entry else { return };
+        entry.iter().for_each(|sent| self.outcomes.record(sent, outcome));
+        *entry = None;
         while self.unacknowledged.pop_front_if(|sent| sent.is_none()).is_some() {
             self.first_sequence += 1;
         }

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 /// Identifies a flow within a session. Shops use even numbers and connectors odd ones. They
 /// increase, so a late chunk of a closed flow cannot open it again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct FlowId(pub(crate) u64);
 
 impl FlowId {

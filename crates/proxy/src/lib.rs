@@ -31,9 +31,10 @@ pub use flow::table::{
 pub use flow_descriptor::{FlowId, FlowOpening, FlowProfile, FlowSummary, RoutedOpening};
 pub use message::HubProbe;
 pub use packet::InnerPacket;
+pub use quic::direct::is_direct_packet;
 pub use quic::segment::SegmentJoiner;
 pub use quic::subflow::{LONG_RTT, is_handshake_start};
 pub use quic::tls::Credentials;
 pub use routed::{ROUTED_MTU, RoutedQueue};
-pub use session::{Session, SessionState, release_spare_send_buffers};
+pub use session::{DirectInput, Session, SessionState, release_spare_send_buffers};
 pub use side::Side;

@@ -2,7 +2,7 @@
 
 pub(crate) mod chunk;
 pub(crate) mod connection;
-mod direct;
+pub(crate) mod direct;
 pub(crate) mod handshake_repeater;
 pub(crate) mod recovery;
 pub(crate) mod segment;

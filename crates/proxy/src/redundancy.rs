@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_record};
 
-use crate::datagram::REALTIME_AGE_LIMIT;
+use crate::datagram::{DatagramFrame, REALTIME_AGE_LIMIT};
+use crate::flow::send_buffer::SendBuffer;
 use crate::flow::table::FlowTable;
 use crate::flow_descriptor::FlowId;
 use crate::message::DatagramHeader;
@@ -29,14 +29,30 @@ const MAX_ORIGINAL_COUNT: usize = 128;
 /// A stream with more unacknowledged bytes is a transfer, for which one round trip does not matter.
 const MAX_COPIED_STREAM_BYTES: usize = 16 << 10;
 /// The most stream bytes in one copy: with all headers it fits a 1,280-byte IPv4 path.
-const MAX_COPY_LENGTH: u64 = 1150;
+pub(crate) const MAX_COPY_LENGTH: u64 = 1150;
 
 /// What a copy repeats.
 pub(crate) enum Payload {
-    /// The frame of a whole real-time datagram, and when it came from its application.
-    Datagram { frame: Bytes, received_at: Timestamp },
+    /// A whole real-time datagram.
+    Datagram(DatagramFrame),
     /// Offsets in a stream. With `needs_repeat`, their path carries them again at any repeat count.
     Chunk { range: Range<u64>, needs_repeat: bool },
+}
+
+/// The content of a DATAGRAM frame or a direct packet.
+#[derive(Clone, Copy)]
+pub(crate) enum Frame<'a> {
+    Datagram(&'a DatagramFrame),
+    Encoded(&'a [u8]),
+}
+
+impl Frame<'_> {
+    pub(crate) fn encode(self, buffer: &mut Vec<u8>) {
+        match self {
+            Self::Datagram(frame) => frame.encode(buffer),
+            Self::Encoded(bytes) => buffer.extend_from_slice(bytes),
+        }
+    }
 }
 
 /// Where copies go.
@@ -119,22 +135,18 @@ impl CopyQueue {
         flow: FlowId,
         payload: Payload,
     ) {
-        while self.originals.pop_front_if(|original| original.is_expired(now)).is_some() {}
+        self.remove_expired(now);
         if self.originals.len() == MAX_ORIGINAL_COUNT
-            && let Some(Original {
-                flow,
-                sent_at,
-                payload: Payload::Datagram { received_at, .. },
-                ..
-            }) = self.originals.pop_front()
+            && let Some(Original { flow, sent_at, payload: Payload::Datagram(frame), .. }) =
+                self.originals.pop_front()
             && sent_at == now
         {
-            self.uncopied.record_datagram(flow, received_at);
+            self.uncopied.record_datagram(flow, frame.received_at);
         }
         let send_counts = std::array::from_fn(|index| u8::from(index == path));
         let expires_at = now
             + match payload {
-                Payload::Datagram { .. } => DATAGRAM_RETENTION,
+                Payload::Datagram(_) => DATAGRAM_RETENTION,
                 Payload::Chunk { .. } => {
                     MIN_CHUNK_RETENTION.max(Duration::from_secs_f32(2.0 * rtt))
                 }
@@ -151,9 +163,42 @@ impl CopyQueue {
         self.originals.push_back(original);
     }
 
-    /// Records a fragment of a datagram. Fragments are not copied.
-    pub(crate) fn record_fragment(&mut self, received_at: Timestamp, flow: FlowId) {
-        self.uncopied.record_datagram(flow, received_at);
+    /// Records a datagram that has left on `path`. Returns a payload buffer that is no longer needed.
+    pub(crate) fn record_datagram(
+        &mut self,
+        now: Timestamp,
+        path: usize,
+        frame: DatagramFrame,
+    ) -> Option<Vec<u8>> {
+        let flow = frame.header.flow;
+        if frame.header.fragment.is_some() {
+            // Fragments are not copied.
+            self.uncopied.record_datagram(flow, frame.received_at);
+            return None;
+        }
+        let buffer = self.remove_expired(now);
+        self.push(now, path, 0.0, flow, Payload::Datagram(frame));
+        buffer
+    }
+
+    /// Removes the originals that get no more copies, and returns the buffer of a datagram among them.
+    fn remove_expired(&mut self, now: Timestamp) -> Option<Vec<u8>> {
+        let mut buffer = None;
+        while let Some(original) = self.originals.pop_front_if(|it| it.is_expired(now)) {
+            if let Payload::Datagram(frame) = original.payload {
+                buffer = Some(frame.payload);
+            }
+        }
+        buffer
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.originals.is_empty()
+    }
+
+    /// Starts to load the originals that [`push`](Self::push) examines.
+    pub(crate) fn prefetch_oldest(&self) {
+        self.originals.iter().take(2).for_each(nestgate_wire::prefetch_value);
     }
 
     /// Makes the repeats of the latest datagram of `flow` due, because the next one leaves. Returns
@@ -163,11 +208,11 @@ impl CopyQueue {
         now: Timestamp,
         flow: FlowId,
         route: CopyRoute,
-    ) -> Option<Bytes> {
+    ) -> Option<&DatagramFrame> {
         let original = self.originals.iter_mut().rev().find(|original| original.flow == flow)?;
         original.has_successor = true;
         match (original.take_due(now, route), &original.payload) {
-            ((true, _), Payload::Datagram { frame, .. }) => Some(frame.clone()),
+            ((true, _), Payload::Datagram(frame)) => Some(frame),
             _ => None,
         }
     }
@@ -181,23 +226,31 @@ impl CopyQueue {
         class: Class,
         route: CopyRoute,
         flows: &mut FlowTable,
-        mut send_frame: impl FnMut(Bytes) -> bool,
+        mut send_frame: impl FnMut(Frame<'_>) -> bool,
     ) -> Timestamp {
         let mut timeout = Timestamp::MAX;
+        if class != Class::Voice {
+            // The next datagram removes those of voice, and reuses a buffer.
+            self.remove_expired(now);
+        }
         for original in &mut self.originals {
             let (is_due, next_at) = original.take_due(now, route);
             timeout = timeout.min(next_at);
             let flow = original.flow;
-            if !is_due || (flow != FlowId::CONTROL && flows.get_class(flow) != Some(class)) {
+            let get_class = || match original.payload {
+                Payload::Datagram(_) => flows.datagram_flows.find(flow).map(|it| it.profile.class),
+                Payload::Chunk { .. } => flows.get_class(flow),
+            };
+            if !is_due || (flow != FlowId::CONTROL && get_class() != Some(class)) {
                 continue;
             }
             let is_repeat = matches!(route, CopyRoute::Path { path, .. } if path == original.path);
             match &original.payload {
-                Payload::Datagram { received_at, .. }
-                    if !is_repeat && self.uncopied.is_in_burst(flow, *received_at) => {}
-                Payload::Datagram { frame, received_at } => {
-                    if !send_frame(frame.clone()) && !is_repeat {
-                        self.uncopied.record_datagram(flow, *received_at);
+                Payload::Datagram(frame)
+                    if !is_repeat && self.uncopied.is_in_burst(flow, frame.received_at) => {}
+                Payload::Datagram(frame) => {
+                    if !send_frame(Frame::Datagram(frame)) && !is_repeat {
+                        self.uncopied.record_datagram(flow, frame.received_at);
                     }
                 }
                 Payload::Chunk { range, .. } => {
@@ -214,33 +267,43 @@ fn encode_chunk(
     flows: &mut FlowTable,
     flow: FlowId,
     range: &Range<u64>,
-    mut send_frame: impl FnMut(Bytes),
+    mut send_frame: impl FnMut(Frame<'_>),
 ) {
     let Some(send) = flows.get_stream_mut(flow).map(|stream| &stream.send) else { return };
     if send.get_length() > MAX_COPIED_STREAM_BYTES {
         return;
     }
     for offset in (range.start.max(send.get_start())..range.end).step_by(MAX_COPY_LENGTH as usize) {
-        let mut frame = Vec::new();
-        encode_record(&DatagramHeader::Chunk { flow, offset }, &mut frame);
-        send.copy_range(offset..range.end.min(offset + MAX_COPY_LENGTH), &mut frame);
-        send_frame(frame.into());
+        let range = offset..range.end.min(offset + MAX_COPY_LENGTH);
+        send_frame(Frame::Encoded(&encode_chunk_frame(flow, send, range)));
     }
+}
+
+/// The DATAGRAM frame with the unacknowledged bytes `range` of `flow`, whose buffer is `send`.
+pub(crate) fn encode_chunk_frame(flow: FlowId, send: &SendBuffer, range: Range<u64>) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(32 + (range.end - range.start) as usize);
+    encode_record(&DatagramHeader::Chunk { flow, offset: range.start }, &mut frame);
+    send.copy_range(range, &mut frame);
+    frame
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::message::ApplicationHeader;
     use crate::side::Side;
 
-    fn build_datagram(received_at: Timestamp) -> Payload {
-        Payload::Datagram { frame: Bytes::new(), received_at }
+    fn build_datagram(received_at: Timestamp, fragment: Option<(u8, u8)>) -> DatagramFrame {
+        let flow = FlowId::CONTROL;
+        let header =
+            ApplicationHeader { flow, sequence: 0, deadline: 0, fragment, traffic_class: 0 };
+        DatagramFrame { header, realtime: true, received_at, payload: Vec::new() }
     }
 
     /// The milliseconds in which `route` gets a copy of a datagram that left on path 0 at time 0.
     fn list_copy_times(route: CopyRoute, first_ms: u64, successor_ms: u64) -> Vec<u64> {
         let (mut queue, mut flows) = (CopyQueue::default(), FlowTable::new(Side::Shop));
-        queue.push(Timestamp::ZERO, 0, 0.02, FlowId::CONTROL, build_datagram(Timestamp::ZERO));
+        queue.record_datagram(Timestamp::ZERO, 0, build_datagram(Timestamp::ZERO, None));
         let mut times = Vec::new();
         for millis in first_ms..50 {
             let now = Timestamp::ZERO + Duration::from_millis(millis);
@@ -273,11 +336,8 @@ mod tests {
             for (received_ms, millis) in [(0, 0), (1, 1), (2, 18), (20, 20)] {
                 let received_at = Timestamp::ZERO + Duration::from_millis(received_ms);
                 let now = Timestamp::ZERO + Duration::from_millis(millis);
-                if millis == 0 && is_fragmented {
-                    queue.record_fragment(now, FlowId::CONTROL);
-                } else {
-                    queue.push(now, 0, 0.02, FlowId::CONTROL, build_datagram(received_at));
-                }
+                let fragment = (millis == 0 && is_fragmented).then_some((0, 2));
+                queue.record_datagram(now, 0, build_datagram(received_at, fragment));
                 let has_credit = millis > 0;
                 queue.poll_copies(now, Class::Voice, CopyRoute::Standby, &mut flows, |_| {
                     copy_times.extend(has_credit.then_some(millis));

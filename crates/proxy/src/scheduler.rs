@@ -23,7 +23,7 @@ use nestgate_wire::{Class, GatewayId, MAX_PATHS, Routes, Timestamp};
 
 pub(crate) use self::burst::send_due_bursts;
 use self::chunk_writer::ChunkWriter;
-pub(crate) use self::copies::{Copies, HubMessage};
+pub(crate) use self::copies::{Copies, DirectControl, HubMessage};
 use self::elastic::{ClassShares, OverheadFilter};
 pub(crate) use self::session_limiter::SessionLimiter;
 use self::starvation::StarvationGuard;

@@ -2,7 +2,8 @@
 
 mod activity;
 mod age_bound;
-mod early_datagram;
+mod datagrams;
+mod direct_control;
 mod handover;
 mod hubs;
 mod keyframes;
@@ -11,6 +12,7 @@ mod receive;
 mod report;
 mod routed;
 mod send;
+mod signals;
 mod test_load;
 mod turn;
 
@@ -20,19 +22,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nestgate_wire::{
-    Attachment, Class, ClassCounters, MAX_PATHS, PathSignal, PublicKey, ResetReason, Routes,
-    Timestamp, Transport,
+    Attachment, Class, ClassCounters, MAX_PATHS, PublicKey, ResetReason, Routes, Timestamp,
+    Transport,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+pub use self::datagrams::DirectInput;
 pub use self::handover::SessionState;
 use self::hubs::HubState;
 pub use self::send::release_spare_send_buffers;
 use crate::datagram::{DatagramRefusal, DatagramSender, ReceiptLog};
 use crate::event::SessionEvent;
 use crate::flow::table::FlowTable;
-use crate::flow_descriptor::{FlowId, FlowProfile};
 use crate::message::ApplicationHeader;
 use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::{SUBFLOW_CLASSES, SubflowIndex, SubflowSet};
@@ -50,53 +52,58 @@ const MAX_RETIRED_INSTANCES: usize = 32;
 ///
 /// After any input, drain [`poll_event`](Self::poll_event) and call [`run_turn`](Self::run_turn)
 /// and [`send_packets`](Self::send_packets).
+// A voice packet or a signal reads the first three cache lines, and then only the parts that it needs.
+#[repr(C, align(64))]
 pub struct Session {
-    /// The session's flows.
-    pub flows: FlowTable,
-    subflows: SubflowSet,
-    paths: [PathSender; MAX_PATHS],
-    routes: Routes,
-    /// `routes` without the subflows that cannot carry data now. Maintenance updates it.
-    adjusted_routes: Routes,
-    datagrams: DatagramSender,
-    routed: [RoutedQueue; 4],
-    unconfirmed_routed: UnconfirmedPackets,
-    routed_until: [Timestamp; MAX_PATHS],
-    /// Until then, this end counts as sending a call.
-    call_until: Timestamp,
-    copies: Copies,
-    hubs: HubState,
-    session_limiter: SessionLimiter,
-    peer: PeerState,
-    retired_instances: VecDeque<u64>,
-    attachment: Option<Attachment>,
-    /// Whether the peer must be told the attachment.
-    is_attachment_unconfirmed: bool,
-    /// When this end last began to send through another hub.
-    attached_at: Timestamp,
-    received_at: Timestamp,
-    /// The latest maintenance at which no stream bytes waited for a receipt.
-    confirmed_at: Timestamp,
-    /// See [`Session::is_idle`].
-    idle_at: Timestamp,
-    /// Whether the control path is metered.
-    pub is_metered: bool,
-    maintenance_at: Timestamp,
     /// Whether a packet or a signal has given the session work that no timer shows.
     needs_turn: bool,
     /// The same for the scheduler alone.
     needs_send: bool,
+    received_at: Timestamp,
+    /// See [`Session::is_idle`].
+    idle_at: Timestamp,
+    /// Until then, this end counts as sending a call.
+    call_until: Timestamp,
+    /// When this end last began to send through another hub.
+    attached_at: Timestamp,
+    maintenance_at: Timestamp,
+    /// See [`PathController::get_coupled_rate`](crate::congestion::controller::PathController::get_coupled_rate).
+    coupled_rates: [f64; MAX_PATHS],
+    routed_until: [Timestamp; MAX_PATHS],
+    session_limiter: SessionLimiter,
+    peer: PeerState,
+    routes: Routes,
+    /// `routes` without the subflows that cannot carry data now. Maintenance updates it.
+    adjusted_routes: Routes,
+    datagrams: DatagramSender,
+    copies: Copies,
+    subflows: SubflowSet,
+    /// The session's flows.
+    pub flows: FlowTable,
+    paths: [PathSender; MAX_PATHS],
+    routed: [RoutedQueue; 4],
+    unconfirmed_routed: UnconfirmedPackets,
+    hubs: HubState,
+    retired_instances: VecDeque<u64>,
+    attachment: Option<Attachment>,
+    /// Whether the peer must be told the attachment.
+    is_attachment_unconfirmed: bool,
+    /// The latest maintenance at which no stream bytes waited for a receipt.
+    confirmed_at: Timestamp,
+    /// Whether the control path is metered.
+    pub is_metered: bool,
     incoming: Vec<Incoming>,
 }
 
 /// What is known of, and owed to, one instance of the peer.
 #[derive(Default)]
+#[repr(C)]
 struct PeerState {
-    instance: Option<u64>,
     receipts: ReceiptLog,
-    routed_receipts: ReceiptLog,
     /// The delivered datagrams for which no error has been sent on the control flow.
     error_credit: u16,
+    instance: Option<u64>,
+    routed_receipts: ReceiptLog,
     /// Until then, the reliable errors for routed datagrams have used up their rate.
     routed_errors_until: Timestamp,
     early_datagrams: Vec<(ApplicationHeader, Bytes)>,
@@ -134,6 +141,7 @@ impl Session {
             routed: Default::default(),
             unconfirmed_routed: UnconfirmedPackets::default(),
             routed_until: Default::default(),
+            coupled_rates: [0.0; MAX_PATHS],
             call_until: Timestamp::ZERO,
             copies: Copies::default(),
             hubs: HubState::default(),
@@ -154,48 +162,10 @@ impl Session {
         }
     }
 
-    /// Takes the outer layer's measurements of a path.
-    pub fn handle_signal(&mut self, now: Timestamp, path: usize, mut signal: PathSignal) {
-        // A sample that began before the change of hub includes the time that it was a standby.
-        if signal.feedback_age + signal.sample_interval > (now - self.attached_at).as_secs_f32() {
-            signal.sample_interval = 0.0;
-        }
-        let total_rate = self.paths.iter().map(|path| path.controller.get_coupled_rate()).sum();
-        let PathSender { controller, pacer, .. } = &mut self.paths[path];
-        controller.set_carries_copies(self.routes.copy_paths[Class::Voice as usize] == Some(path));
-        let has_resumed = signal.is_up() && !controller.signal.is_up();
-        let age =
-            if has_resumed { Duration::ZERO } else { Duration::from_secs_f32(signal.feedback_age) };
-        let sent = pacer.record_reported(now - age);
-        if self.session_limiter.get_rate(now, Class::Bulk).is_some() {
-            controller.record_rate_limit(now);
-        }
-        self.datagrams.peer_clock.record_route_change(path, &controller.signal, &signal);
-        controller.set_carries_routed(now < self.routed_until[path]);
-        let _span = tracing::trace_span!("path", path).entered();
-        controller.handle_signal(now, signal, sent, total_rate);
-        pacer.set_limits(now, controller.get_send_limits(now));
-        self.needs_turn |= signal.is_suspect || signal.sample_packets.lost > 0;
-        self.reschedule_path(path);
-        if has_resumed {
-            self.subflows.resume_path(now, path, &mut self.flows);
-            self.maintenance_at = now;
-        }
-    }
-
     /// Takes the length of a pause of this gateway, before the packets that have waited for it.
     pub fn handle_pause(&mut self, duration: Duration) {
         self.subflows.handle_pause(duration);
         self.paths.iter_mut().for_each(|path| path.handle_pause(duration));
-    }
-
-    /// Whether video or bulk that may use `path` has unsent bytes, or a test loads it.
-    pub fn has_elastic_backlog(&self, path: usize) -> bool {
-        self.flows.advanced_at < self.paths[path].test_load_until
-            || [Class::Video, Class::Bulk].into_iter().any(|class| {
-                !self.routes.denied[class as usize][path]
-                    && self.flows.get_scheduled_count(class) > 0
-            })
     }
 
     /// Says which paths have a wired uplink.
@@ -203,11 +173,6 @@ impl Session {
         for (path, is_wired) in self.paths.iter_mut().zip(is_wired) {
             path.controller.is_wired = is_wired;
         }
-    }
-
-    /// The latest signal of a path.
-    pub fn get_signal(&self, path: usize) -> &PathSignal {
-        &self.paths[path].controller.signal
     }
 
     /// Takes the outer layer's choice of paths. Chunks on a path that has failed go to the others,
@@ -225,7 +190,7 @@ impl Session {
             if !(has_changed || (has_failed && self.subflows.has_chunks_in_flight(index))) {
                 continue;
             }
-            self.maintenance_at = Timestamp::ZERO;
+            (self.maintenance_at, self.needs_turn) = (Timestamp::ZERO, true);
             self.subflows.reinject_chunks(index, &mut self.flows, |class| match class {
                 Some(class) => {
                     routes.denied[class as usize][path]
@@ -268,54 +233,6 @@ impl Session {
                 self.subflows.resume_path(now, path, &mut self.flows);
             }
             self.maintenance_at = now;
-        }
-    }
-
-    /// Queues a datagram that the kernel received at `received_at`. `traffic_class` holds its DSCP
-    /// and ECN bits.
-    pub fn send_datagram(
-        &mut self,
-        now: Timestamp,
-        flow: FlowId,
-        received_at: Timestamp,
-        traffic_class: u8,
-        payload: &[u8],
-    ) -> Result<(), DatagramRefusal> {
-        self.record_payload(now);
-        let profile = self.flows.refresh_datagram_flow(now, flow).ok_or(DatagramRefusal::NoPath)?;
-        let path = self.find_datagram_path(profile);
-        let queued_bytes = self.datagrams.get_queued_bytes(profile.class);
-        let is_full = !self.check_queue_headroom(profile.class, queued_bytes)
-            && self.datagrams.is_flow_queued(profile.class, flow);
-        let result = match path {
-            Some(_) if is_full => Err(DatagramRefusal::QueueFull),
-            Some(_) => self.datagrams.push(now, flow, profile, received_at, traffic_class, payload),
-            None => Err(DatagramRefusal::NoPath),
-        };
-        if let Some(path) = path.filter(|_| profile.realtime && result.is_ok()) {
-            self.request_keyframe_rate(now, profile.class, path);
-        }
-        self.wake_pinned_path(profile.class);
-        self.datagrams.outcomes.counters[profile.class as usize].datagrams_refused +=
-            u64::from(result.is_err());
-        result
-    }
-
-    /// Whether [`send_datagram`](Self::send_datagram) would find a path for `flow`.
-    pub fn has_datagram_path(&self, flow: FlowId) -> bool {
-        self.flows.get_sending_profile(flow).and_then(|it| self.find_datagram_path(it)).is_some()
-    }
-
-    fn find_datagram_path(&self, profile: FlowProfile) -> Option<usize> {
-        let path = self.routes.pinned[profile.class as usize];
-        path.filter(|&path| !profile.realtime || self.routes.realtime_capable[path])
-    }
-
-    /// Records that a received datagram was delivered, or had expired.
-    pub fn confirm_datagram(&mut self, sequence: u64, expired: bool) {
-        self.peer.receipts.record(sequence, expired);
-        if !expired {
-            self.add_error_credit();
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use nestgate_proxy::{
     Credentials, FlowId, FlowOpening, FlowProfile, InnerPacket, ResourceBudget, Resources,
-    SegmentJoiner, Session, SessionEvent, Side, is_handshake_start,
+    SegmentJoiner, Session, SessionEvent, Side, is_direct_packet, is_handshake_start,
 };
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{
@@ -38,6 +38,8 @@ struct Pair {
     /// By arrival time and sequence number.
     in_flight: BTreeMap<(Timestamp, usize), Packet>,
     packet_count: usize,
+    /// How often input has made a session need a turn.
+    requested_turn_count: usize,
     /// The stream bytes that each end has read.
     read_lengths: [usize; 2],
     /// The routed packets that have arrived, and the quotes of the refused ones.
@@ -69,6 +71,7 @@ impl Pair {
             joiners: Default::default(),
             in_flight,
             packet_count: 0,
+            requested_turn_count: 0,
             read_lengths: [0; 2],
             routed_packets: Default::default(),
             batch_times: [Duration::ZERO; 2],
@@ -115,29 +118,51 @@ impl Pair {
                     session.handle_signal(now, path, make_signal(2 * delay));
                 }
                 self.read_lengths[end] += read_streams(session, &mut self.routed_packets);
-                session.run_turn(now, self.batch_times[end]);
-                session.send_packets(
-                    now,
-                    Priority::Elastic,
-                    self.batch_times[end],
-                    &mut Vec::new(),
-                    |packet| {
-                        self.packet_count += 1;
-                        if !is_dropped(end, &packet) {
-                            self.in_flight.insert(
-                                (now + self.delays[packet.path], self.packet_count),
-                                (
-                                    1 - end,
-                                    packet.path,
-                                    packet.class,
-                                    packet.hub,
-                                    packet.payload.to_vec(),
-                                ),
-                            );
-                        }
-                    },
-                );
+                let mut emit = |packet: InnerPacket<'_>| {
+                    self.packet_count += 1;
+                    if !is_dropped(end, &packet) {
+                        let InnerPacket { path, class, hub, payload, .. } = packet;
+                        let key = (now + self.delays[path], self.packet_count);
+                        self.in_flight.insert(key, (1 - end, path, class, hub, payload.to_vec()));
+                    }
+                };
+                let (batch_time, buffer) = (self.batch_times[end], &mut Vec::new());
+                self.requested_turn_count += usize::from(session.needs_turn());
+                session.send_calls(now, buffer, &mut emit);
+                session.run_turn(now, batch_time);
+                session.send_packets(now, Priority::Elastic, batch_time, buffer, emit);
             }
+        }
+    }
+
+    /// Starts a call in both directions, and returns its flow.
+    fn start_call(&mut self) -> FlowId {
+        for session in &mut self.sessions {
+            session.set_routes(Routes {
+                realtime_capable: [true; MAX_PATHS],
+                ..*session.get_routes()
+            });
+        }
+        let flow = self.open_flow(SHOP, Transport::Udp, Class::Voice);
+        self.run_for(50, |_, _| false);
+        let profile = FlowProfile { class: Class::Voice, realtime: true, ..PROFILE };
+        self.sessions.iter_mut().for_each(|session| session.flows.set_profile(flow, profile));
+        self.run_call(flow, 1000, |_, _| false);
+        flow
+    }
+
+    /// Like `run_for`, while each end sends a datagram of `flow` every 20 ms.
+    fn run_call(
+        &mut self,
+        flow: FlowId,
+        millis: u32,
+        is_dropped: impl Fn(usize, &InnerPacket<'_>) -> bool,
+    ) {
+        for _ in 0..millis / 20 {
+            for session in &mut self.sessions {
+                session.send_datagram(self.now, flow, self.now, 0, &[7; 172]).unwrap();
+            }
+            self.run_for(20, &is_dropped);
         }
     }
 }
@@ -177,7 +202,9 @@ fn read_streams(session: &mut Session, [delivered, refused]: &mut [Vec<Vec<u8>>;
                 session.flows.consume_stream(flow, length);
                 total_length += length;
             }
-            SessionEvent::Datagram(datagram) => session.confirm_datagram(datagram.sequence, false),
+            SessionEvent::Datagram(datagram) => {
+                _ = session.confirm_datagram(datagram.sequence, false)
+            }
             SessionEvent::Routed(packet) => delivered.push(packet.to_vec()),
             SessionEvent::RoutedExpired(quote) => refused.push(quote),
             _ => {}
@@ -737,6 +764,57 @@ fn call_travels_in_direct_packets_whose_loss_the_receiver_measures() {
     pair.sessions[SHOP].add_counters(&mut counters);
     let voice = counters[Class::Voice as usize];
     assert_eq!((voice.datagrams_delivered, voice.datagrams_lost), (80, 20));
+}
+
+#[test]
+fn call_with_its_signals_and_reports_needs_a_turn_only_after_a_loss() {
+    let mut pair = Pair::new();
+    let flow = pair.start_call();
+    pair.requested_turn_count = 0;
+    pair.run_call(flow, 2000, |_, _| false);
+    assert_eq!(pair.requested_turn_count, 0);
+    pair.run_call(flow, 20, |sender, _| sender == SHOP);
+    pair.run_call(flow, 200, |_, _| false);
+    assert_eq!(pair.requested_turn_count, 1);
+}
+
+#[test]
+fn deliveries_during_a_call_are_acknowledged_without_quic_unless_that_is_lost() {
+    for loses_acknowledgements in [false, true] {
+        let mut pair = Pair::new();
+        let stream = pair.open_flow(SHOP, Transport::Tcp, Class::Bulk);
+        let call = pair.start_call();
+        pair.sessions[SHOP].flows.write_stream(stream, &[7; 1000]);
+        pair.run_call(call, 100, |_, _| false);
+        pair.sessions[CONNECTOR].flows.confirm_delivery(stream, 1000, false);
+        let quic_count = Cell::new(0);
+        pair.run_call(call, 1000, |sender, packet| {
+            let is_direct = is_direct_packet(packet.payload);
+            let is_counted = sender == CONNECTOR && packet.class == Class::Payment;
+            quic_count.set(quic_count.get() + u32::from(is_counted && !is_direct));
+            // Reports and voice are longer.
+            loses_acknowledgements && is_direct && packet.payload.len() < 40
+        });
+        assert_eq!(pair.sessions[SHOP].flows.get_acknowledged_length(stream), Some(1000));
+        assert_eq!(quic_count.get() > 0, loses_acknowledgements);
+    }
+}
+
+#[test]
+fn opening_does_not_wait_for_a_lost_direct_acknowledgement() {
+    let mut pair = Pair::new();
+    let stream = pair.open_flow(SHOP, Transport::Tcp, Class::Bulk);
+    let call = pair.start_call();
+    pair.sessions[SHOP].flows.write_stream(stream, &[7; 1000]);
+    pair.run_call(call, 100, |_, _| false);
+    pair.sessions[CONNECTOR].flows.confirm_delivery(stream, 1000, false);
+    let is_dropped =
+        |sender, packet: &InnerPacket<'_>| sender == CONNECTOR && is_direct_packet(packet.payload);
+    pair.run_call(call, 120, is_dropped);
+    assert_eq!(pair.sessions[SHOP].flows.get_acknowledged_length(stream), Some(0));
+    let payment = pair.open_flow(CONNECTOR, Transport::Tcp, Class::Payment);
+    pair.run_call(call, 20, is_dropped);
+    assert!(pair.sessions[SHOP].flows.get_opening(payment).is_some());
 }
 
 #[test]

@@ -166,6 +166,7 @@ impl LegReceiver<'_> {
         self.restore_leg(index);
         let Self { now, leg, condition, .. } = *self;
         let (peer, path) = (&mut self.sessions.peers[index], usize::from(signal.path));
+        peer.prefetch_path(path);
         peer.state.signalled_at = Some(now);
         let is_current = peer.state.leg == Some(leg)
             && peer.state.attach_counter.is_none_or(|counter| signal.attach_counter >= counter);
@@ -182,7 +183,7 @@ impl LegReceiver<'_> {
             self.sessions.apply_policy(now, index);
         }
         if is_current {
-            self.sessions.pass_input(now, index, |peer| {
+            self.sessions.pass_signal(now, index, |peer| {
                 pass_signal(now, peer, path, signal.signal, condition)
             });
         }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use nestgate_proxy::FlowId;
 use nestgate_wire::{Class, FlowTuple, GatewayId, LinkKind, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -35,31 +36,45 @@ pub(crate) struct CallTable {
 /// The far gateway, the call, and the time of its last datagram.
 type EndedCall = (GatewayId, CallRecord, Timestamp);
 
+/// Each datagram reads the fields up to the start of `call`.
+#[repr(C)]
 struct VoiceFlow {
+    session_index: usize,
+    id: FlowId,
+    /// The far gateway's datagrams that arrived in the present interval. The expired ones count as lost.
+    received: Totals,
+    call: Option<Call>,
+    log: Box<CallLog>,
+}
+
+/// What the end of a call needs.
+struct CallLog {
     peer: GatewayId,
     shop: String,
     is_upstream: bool,
     tuple: FlowTuple,
-    call: Option<Call>,
     previous: Option<CallQuality>,
-    /// The far gateway's datagrams that arrived in the present interval. The expired ones count as lost.
-    received: Totals,
 }
 
 impl CallTable {
     pub(super) fn add_flow(
         &mut self,
         flow: FlowHandle,
+        (session_index, id): (usize, FlowId),
         peer: GatewayId,
         shop: &str,
         is_upstream: bool,
         tuple: FlowTuple,
     ) {
-        let (shop, received) = (shop.to_owned(), Totals::default());
-        self.flows.insert(
-            flow,
-            VoiceFlow { peer, shop, is_upstream, tuple, call: None, previous: None, received },
-        );
+        let log =
+            Box::new(CallLog { peer, shop: shop.to_owned(), is_upstream, tuple, previous: None });
+        let received = Totals::default();
+        self.flows.insert(flow, VoiceFlow { session_index, id, received, call: None, log });
+    }
+
+    /// The index of a voice flow's session, and its identifier there.
+    pub(super) fn find_flow(&self, flow: FlowHandle) -> Option<(usize, FlowId)> {
+        self.flows.get(&flow).map(|flow| (flow.session_index, flow.id))
     }
 
     /// Counts a datagram from the local application. It ignores flows that are not voice.
@@ -109,13 +124,13 @@ impl CallTable {
     /// The quality of the flow's current call, or else of its last.
     pub(super) fn get_quality(&self, flow: FlowHandle) -> Option<CallQuality> {
         let flow = self.flows.get(&flow)?;
-        flow.call.as_ref().and_then(Call::compute_quality).or_else(|| flow.previous.clone())
+        flow.call.as_ref().and_then(Call::compute_quality).or_else(|| flow.log.previous.clone())
     }
 
     pub(super) fn remove_flow(&mut self, flow: FlowHandle) -> Option<CallQuality> {
         let mut flow = self.flows.remove(&flow)?;
         flow.end_call(Timestamp::ZERO, &mut self.unreported);
-        flow.previous
+        flow.log.previous
     }
 
     pub(super) fn handle_timeout(&mut self, now: Timestamp) {
@@ -146,23 +161,31 @@ impl VoiceFlow {
     fn end_call(&mut self, now: Timestamp, unreported: &mut Vec<EndedCall>) {
         let Some(call) = self.call.take() else { return };
         let Some(quality) = call.compute_quality() else { return };
-        self.previous = Some(quality.clone());
-        let record =
-            CallRecord { tuple: self.tuple, age_s: (now - call.sent_at).as_secs() as u32, quality };
-        record.write_log_line(&self.shop, if self.is_upstream { "up" } else { "down" }, None);
+        self.log.previous = Some(quality.clone());
+        let record = CallRecord {
+            tuple: self.log.tuple,
+            age_s: (now - call.sent_at).as_secs() as u32,
+            quality,
+        };
+        record.write_log_line(
+            &self.log.shop,
+            if self.log.is_upstream { "up" } else { "down" },
+            None,
+        );
         if unreported.len() < MAX_UNREPORTED_CALLS {
-            unreported.push((self.peer, record, call.sent_at));
+            unreported.push((self.log.peer, record, call.sent_at));
         }
     }
 }
 
+#[repr(C)]
 struct Call {
-    started_at: Timestamp,
     sent_at: Timestamp,
     sample_at: Timestamp,
     /// The current score interval, and the sum of the earlier ones.
     interval: Totals,
     earlier: Totals,
+    started_at: Timestamp,
     max_rtt_ms: f32,
     min_mos: f32,
     uplinks: Vec<LinkKind>,
@@ -282,7 +305,7 @@ mod tests {
             [(49, 49, false), (100, 2, false), (100, 3, true)]
         {
             let mut calls = CallTable::default();
-            calls.add_flow(flow, GatewayId(1), "shop", true, tuple);
+            calls.add_flow(flow, (0, FlowId::default()), GatewayId(1), "shop", true, tuple);
             (0..datagram_count).for_each(|index| calls.record_arrival(flow, index < expired_count));
             assert_eq!(calls.is_lossy(flow), expected, "{expired_count} of {datagram_count}");
             calls.handle_timeout(Timestamp::ZERO + SCORE_INTERVAL);

@@ -5,12 +5,13 @@ use nestgate_proxy::{
 };
 use nestgate_wire::{Class, FlowEnd, ResetReason, Timestamp, Transport};
 
+use super::call_stage::make_datagram_event;
 use super::reopening::DetachedStream;
 use super::{RefusalCause, SessionTable};
 use crate::authorization::FlowKey;
 use crate::budget_exemption::apply_budget_exemption;
 use crate::payment_monitor::PaymentEvent;
-use crate::{DatagramId, Event, FlowHandle, FlowRecord, Refusal};
+use crate::{Event, FlowHandle, FlowRecord, Refusal};
 
 impl<State> SessionTable<State> {
     pub(crate) fn open_flow(
@@ -105,28 +106,6 @@ impl<State> SessionTable<State> {
         }
     }
 
-    pub(crate) fn send_datagram(
-        &mut self,
-        now: Timestamp,
-        flow: FlowHandle,
-        received_at: Timestamp,
-        traffic_class: u8,
-        payload: &[u8],
-    ) -> Result<(), Refusal> {
-        let (index, id) = *self.flows.get(&flow).ok_or(Refusal::NoPath)?;
-        self.calls.record_datagram(now, flow, &self.peers[index]);
-        let peer = &self.peers[index];
-        let (peer_id, get_tuple) = (peer.id, || Some(peer.session.flows.get_opening(id)?.tuple));
-        let received_at = received_at - self.moved_flows.compute_added_age(now, peer_id, get_tuple);
-        let result = self.update(index, |peer| {
-            peer.session.send_datagram(now, id, received_at, traffic_class, payload)
-        });
-        if result.is_ok() && self.side == Side::Shop {
-            self.moved_flows.record_datagram(now, peer_id);
-        }
-        Ok(result.inspect_err(|_| self.calls.record_loss(flow))?)
-    }
-
     /// The table and identifier of an open flow, for calls that give the session no work.
     pub(crate) fn find_flow_mut(&mut self, flow: FlowHandle) -> Option<(&mut FlowTable, FlowId)> {
         self.flows.get(&flow).map(|&(index, id)| (&mut self.peers[index].session.flows, id))
@@ -184,11 +163,19 @@ impl<State> SessionTable<State> {
         self.peers[index].handles.insert(id, handle);
         if opening.transport == Transport::Udp {
             self.routed.add_open_flow(opening.tuple);
+            self.peers[index].session.flows.set_datagram_handle(id, handle.0);
         }
         if class == Class::Voice && opening.transport == Transport::Udp {
             let is_shop = self.side == Side::Shop;
             let shop = if is_shop { &self.name } else { &self.peers[index].name };
-            self.calls.add_flow(handle, self.peers[index].id, shop, is_shop, opening.tuple);
+            self.calls.add_flow(
+                handle,
+                (index, id),
+                self.peers[index].id,
+                shop,
+                is_shop,
+                opening.tuple,
+            );
         }
     }
 
@@ -272,15 +259,7 @@ impl<State> SessionTable<State> {
                 Event::FlowClosed(Box::new(peer.make_record(&summary, handle, Some(end), call)))
             }
             SessionEvent::Datagram(datagram) => {
-                let flow = *peer.handles.get(&datagram.flow)?;
-                let datagram_id = DatagramId { flow, sequence: datagram.sequence };
-                Event::Datagram {
-                    flow,
-                    deadline: datagram.deadline,
-                    traffic_class: datagram.traffic_class,
-                    payload: datagram.payload,
-                    datagram_id,
-                }
+                make_datagram_event(*peer.handles.get(&datagram.flow)?, datagram)
             }
             SessionEvent::Undelivered(datagram) => Event::DatagramUndelivered {
                 flow: *peer.handles.get(&datagram.flow)?,

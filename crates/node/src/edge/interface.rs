@@ -272,13 +272,7 @@ impl<Role: EdgeRole> Edge for Role {
         datagram_id: DatagramId,
         outcome: DatagramOutcome,
     ) {
-        if outcome != DatagramOutcome::Lost {
-            let expired = outcome == DatagramOutcome::Expired;
-            self.get_sessions_mut().calls.record_arrival(datagram_id.flow, expired);
-            self.get_sessions_mut().pass_confirmation(now, datagram_id.flow, |session, _| {
-                session.confirm_datagram(datagram_id.sequence, expired)
-            });
-        }
+        self.get_sessions_mut().confirm_datagram(now, datagram_id, outcome);
     }
 
     fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal> {

@@ -15,18 +15,21 @@ use crate::message::{ShopProfile, Uplink};
 use crate::{FlowHandle, FlowRecord, SessionStatus};
 
 /// One session, with what the role keeps about its peer in `state`.
+#[repr(C)]
 pub(crate) struct Peer<State> {
-    pub(crate) id: GatewayId,
+    /// It comes first because a `Slab` marks its vacant entries in it.
     pub(crate) name: String,
-    pub(crate) session: Session,
-    pub(crate) shop: ShopProfile,
-    pub(crate) uplinks: [Option<Uplink>; MAX_PATHS],
+    pub(crate) id: GatewayId,
+    /// When the routes must be selected again.
+    pub(super) routes_at: Timestamp,
     /// An attachment that the role has not handled yet.
     pub(crate) new_attachment: Option<Attachment>,
+    pub(crate) uplinks: [Option<Uplink>; MAX_PATHS],
     pub(crate) state: State,
+    pub(crate) session: Session,
     pub(super) selector: PathSelector,
+    pub(crate) shop: ShopProfile,
     pub(super) rules: SessionRules,
-    pub(super) needs_routes: bool,
     /// Indexed by `Class as usize`.
     pub(super) held_packets: [HeldPackets; 4],
     /// When the rate limit of the `RoutedOpening` messages permits a full burst again.
@@ -35,9 +38,16 @@ pub(crate) struct Peer<State> {
 }
 
 impl<State> Peer<State> {
+    /// Starts to load what [`handle_signal`](Self::handle_signal) reads.
+    pub(crate) fn prefetch_path(&self, path: usize) {
+        self.session.prefetch_path(path);
+        self.selector.prefetch_path(path);
+    }
+
     pub(crate) fn handle_signal(&mut self, now: Timestamp, path: usize, signal: PathSignal) {
-        self.needs_routes |=
-            self.session.get_signal(path).get_condition() != signal.get_condition();
+        if self.session.get_signal(path).get_condition() != signal.get_condition() {
+            self.routes_at = Timestamp::ZERO;
+        }
         self.selector.record_signal(now, path, &signal, self.session.has_elastic_backlog(path));
         self.session.handle_signal(now, path, signal);
     }
@@ -45,7 +55,7 @@ impl<State> Peer<State> {
     /// Discards the hold-downs and loss history of all paths, which the previous hub has caused.
     pub(crate) fn reset_routes(&mut self) {
         self.selector = PathSelector::default();
-        self.needs_routes = true;
+        self.routes_at = Timestamp::ZERO;
     }
 
     /// Whether the session has a subflow and a working path.
@@ -77,7 +87,7 @@ impl<State> Peer<State> {
     }
 
     pub(super) fn needs_new_routes(&self, now: Timestamp) -> bool {
-        self.needs_routes || now >= self.selector.get_decision_time()
+        now >= self.routes_at
     }
 
     pub(super) fn update_routes(&mut self, now: Timestamp, rng: &mut StdRng) {
@@ -85,18 +95,14 @@ impl<State> Peer<State> {
         let (rules, shed_classes) = self.rules.select_rules(&signals);
         self.session.flows.set_shed_classes(shed_classes, is_exempt_opening);
         let credit = self.session.get_clock_credit();
-        let mut counters = [ClassCounters::default(); 4];
-        self.session.add_counters(&mut counters);
-        let video = counters[Class::Video as usize];
-        self.selector
-            .record_video_datagrams(now, video.datagrams_delivered + video.datagrams_refused);
+        self.selector.record_video_datagrams(now, self.session.count_video_datagrams());
         self.session.set_routes(self.selector.select_routes(now, &signals, &rules, credit, rng));
         let control = self.session.get_routes().control.and_then(|path| self.uplinks[path]);
         self.session.is_metered = control.is_some_and(|uplink| uplink.metered);
         self.session.set_wired_paths(
             self.uplinks.map(|it| it.is_some_and(|it| it.kind == LinkKind::Fiber)),
         );
-        self.needs_routes = false;
+        self.routes_at = self.selector.get_decision_time();
         self.update_held_packets(now);
     }
 

@@ -1,8 +1,8 @@
 //! The receive stage of a worker: from segments to whole packets of a session.
 
-use nestgate_proxy::{Confirmation, FlowId, SegmentJoiner};
-use nestgate_wire::Timestamp;
+use nestgate_proxy::{Confirmation, FlowId, SegmentJoiner, is_direct_packet};
 use nestgate_wire::frame::RelayHeader;
+use nestgate_wire::{Class, Timestamp};
 
 use super::SessionTable;
 use crate::{FlowHandle, StreamView};
@@ -44,6 +44,10 @@ impl<State> SessionTable<State> {
     ) -> bool {
         self.realtime_packet_count += u64::from(header.realtime);
         let RelayHeader { path, class, .. } = header;
+        if class == Class::Payment && is_direct_packet(payload) {
+            self.receive_direct_packet(now, index, path, payload);
+            return true;
+        }
         let joiner = &mut self.receive_stage.joiners[index];
         let Some(packet) = joiner.insert(now, path, payload) else { return false };
         self.pass_input(now, index, |peer| peer.session.handle_packet(now, path, class, packet));

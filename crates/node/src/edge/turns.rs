@@ -19,6 +19,28 @@ impl<State> SessionTable<State> {
         let peer = &mut self.peers[index];
         peer.session.set_host_clock(self.host_clock);
         handle_input(peer);
+        self.schedule_work(now, index);
+    }
+
+    /// Like [`pass_input`](Self::pass_input), for a signal. That causes no event and no report.
+    pub(crate) fn pass_signal(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        handle_signal: impl FnOnce(&mut Peer<State>),
+    ) {
+        handle_signal(&mut self.peers[index]);
+        self.schedule_decision(now, index);
+        self.schedule_send(now, index, self.peers[index].session.get_send_time());
+    }
+
+    /// Sets the timers of a session that has had input, and handles its events.
+    pub(super) fn schedule_work(&mut self, now: Timestamp, index: usize) {
+        let peer = &mut self.peers[index];
+        // A change of a path waits for the other signals of the iteration, which may show a common cause.
+        if peer.needs_new_routes(now) && peer.routes_at != Timestamp::ZERO {
+            peer.update_routes(now, &mut self.rng);
+        }
         let turn_at = peer.session.get_turn_time();
         if turn_at <= now || peer.needs_new_routes(now) {
             return self.schedule_session(index);
@@ -27,6 +49,14 @@ impl<State> SessionTable<State> {
         self.turn_timers.set_timer(index, turn_at);
         self.schedule_send(now, index, send_at);
         self.handle_events(index);
+    }
+
+    /// The same after input that has moved no timer and caused no event. It reads two cache lines.
+    pub(super) fn schedule_decision(&mut self, now: Timestamp, index: usize) {
+        let peer = &self.peers[index];
+        if peer.session.needs_turn() || peer.needs_new_routes(now) {
+            self.schedule_work(now, index);
+        }
     }
 
     /// Handles the events of a session that has changed, and gives it a turn in the next `advance`.
@@ -50,6 +80,7 @@ impl<State> SessionTable<State> {
                 self.schedule_session(index);
             }
         }
+        self.run_call_stage(now, &mut emit);
         self.run_send_stage(now, lowest_priority, &mut emit);
         self.turn_timers.discard_stale_timers();
         if lowest_priority == Priority::Elastic {
@@ -69,7 +100,6 @@ impl<State> SessionTable<State> {
         peer.session.set_host_clock(self.host_clock);
         if peer.needs_new_routes(now) {
             peer.update_routes(now, &mut self.rng);
-            peer.session.request_turn();
         }
         if peer.session.needs_turn() {
             self.turn_timers.replace_timer(index, peer.session.run_turn(now, self.batch_time));
@@ -77,6 +107,7 @@ impl<State> SessionTable<State> {
     }
 
     pub(crate) fn poll_timeout(&self) -> Timestamp {
-        self.turn_timers.poll_timeout().min(self.send_stage.poll_timeout())
+        let stage_at = self.call_stage.poll_timeout().min(self.send_stage.poll_timeout());
+        stage_at.min(self.turn_timers.poll_timeout())
     }
 }

@@ -71,7 +71,9 @@ pub(crate) struct Arrival {
 
 /// What one end of a session knows about the other's clock.
 #[derive(Default)]
+#[repr(C)]
 pub(crate) struct PeerClock {
+    credit: ClockCredit,
     pub(crate) host: HostClock,
     /// The tightest lower bound from timestamps alone.
     proven: Option<Bound>,
@@ -82,7 +84,6 @@ pub(crate) struct PeerClock {
     upper_bounds: VecDeque<Bound>,
     /// The upper bound that is tightest now.
     latest_upper: Option<Bound>,
-    credit: ClockCredit,
     echo: Option<ClockEcho>,
     next_details_at: Timestamp,
 }
@@ -170,6 +171,11 @@ impl PeerClock {
     pub(crate) fn translate(&self, local_time: Timestamp) -> Option<u64> {
         let time = self.to_raw(local_time);
         Some((time + self.get_offset(time)?).clamp(0, u64::MAX.into()) as u64)
+    }
+
+    /// Starts to load what [`translate`](Self::translate) reads.
+    pub(super) fn prefetch_bounds(&self) {
+        [&self.proven, &self.declared].into_iter().for_each(nestgate_wire::prefetch_value);
     }
 
     /// Converts a deadline that the peer has translated to the gateway's clock.

@@ -111,14 +111,17 @@ impl FlowQueue {
 }
 
 #[derive(Default)]
+#[repr(C)]
 pub(super) struct FairQueue {
+    queued_bytes: usize,
+    /// A datagram that no other one competes with, as in a call. It is in no flow's queue.
+    single: Option<QueuedDatagram>,
     flows: FxHashMap<FlowId, FlowQueue>,
     /// The keys of `flows`, in the order of their turns.
     turns: VecDeque<FlowId>,
-    queued_bytes: usize,
     sent_bytes: usize,
     overloaded_until: Timestamp,
-    /// The storage of the latest flow that emptied. It saves a call one allocation per datagram.
+    /// The storage of the latest flow that emptied. It saves a camera one allocation per frame.
     spare_entries: VecDeque<Entry>,
 }
 
@@ -138,18 +141,36 @@ impl FairQueue {
     }
 
     pub(super) fn has_flow(&self, flow: FlowId) -> bool {
-        !self.is_empty() && self.flows.get(&flow).is_some_and(|queue| !queue.entries.is_empty())
+        match &self.single {
+            Some(single) => single.flow == flow,
+            None => self.flows.get(&flow).is_some_and(|queue| !queue.entries.is_empty()),
+        }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &QueuedDatagram> {
-        self.turns.iter().flat_map(|flow| &self.flows[flow].entries).map(|entry| &entry.datagram)
+        let entries = self.turns.iter().flat_map(|flow| &self.flows[flow].entries);
+        entries.map(|entry| &entry.datagram).chain(&self.single)
     }
 
     /// Returns whether there was capacity for `datagram`.
     pub(super) fn push(&mut self, datagram: QueuedDatagram) -> bool {
-        if self.queued_bytes > MAX_QUEUE_BYTES {
-            return false;
+        if self.is_empty() {
+            self.queued_bytes = datagram.get_size();
+            self.single = Some(datagram);
+            return true;
         }
+        self.enqueue_single();
+        self.queued_bytes <= MAX_QUEUE_BYTES && self.push_to_flow(datagram)
+    }
+
+    fn enqueue_single(&mut self) {
+        if let Some(single) = self.single.take() {
+            self.queued_bytes = 0;
+            self.push_to_flow(single);
+        }
+    }
+
+    fn push_to_flow(&mut self, datagram: QueuedDatagram) -> bool {
         let queue = self.flows.entry(datagram.flow).or_insert_with(|| {
             self.turns.push_back(datagram.flow);
             let entries = std::mem::take(&mut self.spare_entries);
@@ -184,6 +205,11 @@ impl FairQueue {
         keeps_frames: bool,
         mut handle_drop: impl FnMut(QueuedDatagram),
     ) -> Option<QueuedDatagram> {
+        if let Some(single) = self.single.take_if(|it| !it.expires_in_transit(now, transit_time)) {
+            self.queued_bytes = 0;
+            return Some(single);
+        }
+        self.enqueue_single();
         if keeps_frames && now < self.overloaded_until {
             self.promote_small_flow(now);
         }
@@ -248,6 +274,7 @@ impl FairQueue {
         is_dropped: impl Fn(&QueuedDatagram) -> bool,
         mut handle_drop: impl FnMut(QueuedDatagram),
     ) {
+        self.enqueue_single();
         for flow in &self.turns {
             let Some(queue) = self.flows.get_mut(flow) else { continue };
             while let Some(entry) = queue.pop_if(|entry| is_dropped(&entry.datagram)) {

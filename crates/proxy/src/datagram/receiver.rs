@@ -21,11 +21,17 @@ const MAX_FRAGMENT_COUNT: usize = 2 * MAX_PAYLOAD.div_ceil(FRAGMENT_LENGTH);
 pub(crate) struct DatagramReceiver {
     /// The lowest sequence number that keeps the order.
     pub(crate) next_sequence: u64,
+    /// Lower sequence numbers are dropped in any case, because they may have been delivered.
+    min_sequence: u64,
+    /// A call needs none.
+    history: Option<Box<ReceiveHistory>>,
+}
+
+#[derive(Default)]
+struct ReceiveHistory {
     /// Those delivered while the flow was not real-time here. A sender with another policy version
     /// can treat it as real-time, and send copies.
     recent_sequences: VecDeque<u64>,
-    /// Lower sequence numbers are dropped in any case, because they may have been delivered.
-    min_sequence: u64,
     /// The fragments of incomplete datagrams, by sequence number and index.
     fragments: BTreeMap<(u64, u8), Vec<u8>>,
 }
@@ -42,28 +48,34 @@ impl DatagramReceiver {
         if sequence < self.next_sequence
             && (realtime
                 || sequence < self.min_sequence
-                || self.recent_sequences.contains(&sequence))
+                || self.history.as_ref().is_some_and(|it| it.recent_sequences.contains(&sequence)))
         {
             return None;
         }
         let payload = match fragment {
             None => payload,
-            Some((index, count)) => self.insert_fragment(sequence, index, count, &payload)?,
+            Some((index, count)) => self
+                .history
+                .get_or_insert_default()
+                .insert_fragment(sequence, index, count, &payload)?,
         };
         self.next_sequence = self.next_sequence.max(sequence.saturating_add(1));
         if realtime {
             self.min_sequence = self.next_sequence;
         } else {
-            if self.recent_sequences.len() == MAX_RECENT_SEQUENCES
-                && let Some(oldest) = self.recent_sequences.pop_front()
+            let recent_sequences = &mut self.history.get_or_insert_default().recent_sequences;
+            if recent_sequences.len() == MAX_RECENT_SEQUENCES
+                && let Some(oldest) = recent_sequences.pop_front()
             {
                 self.min_sequence = self.min_sequence.max(oldest.saturating_add(1));
             }
-            self.recent_sequences.push_back(sequence);
+            recent_sequences.push_back(sequence);
         }
         Some(payload)
     }
+}
 
+impl ReceiveHistory {
     /// Returns the datagram once all `count` fragments have arrived, in any order.
     fn insert_fragment(
         &mut self,
@@ -102,23 +114,27 @@ struct PendingReceipt {
 }
 
 impl ReceiptLog {
-    pub(crate) fn record(&mut self, sequence: u64, expired: bool) {
+    /// Returns whether it has needed a new entry.
+    pub(crate) fn record(&mut self, sequence: u64, expired: bool) -> bool {
         let is_next = |receipt: &DatagramReceipt| {
             receipt.first.checked_add(receipt.count) == Some(sequence) && receipt.expired == expired
         };
-        match self.entries.iter_mut().rev().find(|entry| is_next(&entry.receipt)) {
-            Some(entry) => {
-                entry.receipt.count += 1;
-                entry.repeat_count = RECEIPT_REPEATS;
-            }
-            None => self.entries.push_back(PendingReceipt {
-                receipt: DatagramReceipt { first: sequence, count: 1, expired },
-                repeat_count: RECEIPT_REPEATS,
-            }),
+        if let Some(entry) = self.entries.iter_mut().rev().find(|entry| is_next(&entry.receipt)) {
+            entry.receipt.count += 1;
+            entry.repeat_count = RECEIPT_REPEATS;
+            return false;
         }
-        if self.entries.len() > 4 * MAX_RECEIPTS {
+        if self.entries.len() == 4 * MAX_RECEIPTS {
             self.entries.pop_front();
         }
+        let receipt = DatagramReceipt { first: sequence, count: 1, expired };
+        self.entries.push_back(PendingReceipt { receipt, repeat_count: RECEIPT_REPEATS });
+        true
+    }
+
+    /// Starts to load the entry that the next datagram in order extends.
+    pub(crate) fn prefetch_newest(&self) {
+        self.entries.back().into_iter().for_each(nestgate_wire::prefetch_value);
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -1,5 +1,6 @@
 use nestgate_wire::split_record;
 
+use super::receiver::DatagramReceiver;
 use super::*;
 
 const FLOW: FlowId = FlowId(2);
@@ -22,11 +23,12 @@ fn make_sender(lengths: &[usize]) -> DatagramSender {
 }
 
 fn pop_decoded(sender: &mut DatagramSender, millis: u64) -> Option<(ApplicationHeader, Bytes)> {
-    let frame = sender.pop_frame(make_time(millis), Class::Voice, TRANSIT_TIME)?.bytes;
+    let mut frame = Vec::new();
+    sender.pop_frame(make_time(millis), Class::Voice, TRANSIT_TIME)?.encode(&mut frame);
     let Ok((Some(DatagramHeader::Application(header)), payload)) = split_record(&frame) else {
         panic!("expected an application header");
     };
-    Some((header, frame.slice_ref(payload)))
+    Some((header, Bytes::copy_from_slice(payload)))
 }
 
 #[test]

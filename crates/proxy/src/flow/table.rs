@@ -36,7 +36,7 @@ use self::reopening::Reopening;
 use self::shedding::Shedding;
 use self::window::Window;
 pub use self::window::{BURST_SOCKET_BUFFER, INITIAL_SOCKET_BUFFER};
-use crate::datagram::DatagramReceiver;
+use crate::datagram::DatagramFlows;
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow::budget::{Limit, Reservation, get_class_limit};
@@ -70,8 +70,7 @@ struct Flow {
     stream: Stream,
     window: Window,
     unanswered: UnansweredWrites,
-    datagrams: DatagramReceiver,
-    datagram_at: Timestamp,
+    created_at: Timestamp,
 }
 
 impl Flow {
@@ -89,8 +88,7 @@ impl Flow {
             stream: Stream::default(),
             window: Window::default(),
             unanswered: UnansweredWrites::default(),
-            datagrams: DatagramReceiver::default(),
-            datagram_at: now,
+            created_at: now,
         })
     }
 
@@ -103,6 +101,7 @@ impl Flow {
 pub struct FlowTable {
     side: Side,
     flows: BTreeMap<FlowId, Box<Flow>>,
+    pub(crate) datagram_flows: DatagramFlows,
     pub(crate) control: Stream,
     deferred: DeferredMessages,
     /// Whether the session has no path, or its peer has stopped answering.
@@ -147,6 +146,7 @@ impl FlowTable {
         Self {
             side,
             flows: BTreeMap::new(),
+            datagram_flows: DatagramFlows::default(),
             control: Stream::default(),
             deferred: DeferredMessages::default(),
             is_peer_unreachable: false,
@@ -195,7 +195,10 @@ impl FlowTable {
         flow.opening = Some(opening);
         flow.is_connecting = opening.transport == Transport::Tcp;
         flow.reopening = Reopening::new(self.side, &opening, profile);
-        self.accept_flow(id, profile).inspect_err(|_| drop(self.flows.remove(&id)))?;
+        self.accept_flow(id, profile).inspect_err(|_| {
+            self.flows.remove(&id);
+            self.datagram_flows.remove_flow(id);
+        })?;
         if profile.early_accept {
             self.handle_connected(id, 0);
         }
@@ -251,6 +254,7 @@ impl FlowTable {
             self.schedules[profile.class as usize].push_back(id);
         }
         self.update_shedding(id);
+        self.update_datagram_flow(id);
     }
 
     /// Ends a flow at both ends, and discards its undelivered bytes.
@@ -332,6 +336,7 @@ impl FlowTable {
 
     fn remove_flow(&mut self, id: FlowId, end: FlowEnd) -> bool {
         let Some(flow) = self.flows.remove(&id) else { return false };
+        self.datagram_flows.remove_flow(id);
         self.buffered_bytes -= flow.stream.send.get_length() + flow.stream.get_held_length();
         if let Some(opening) = flow.opening.filter(|_| self.is_provisional(id)) {
             self.deferred.remove_opening(id, &opening);

@@ -3,7 +3,10 @@
 //! loss recovery would only cost CPU time (`journal/capacity.md`).
 
 use bytes::{Buf, Bytes, BytesMut};
+use nestgate_wire::prefetch_value;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
+
+use super::segment::SEGMENT_MARKER;
 
 /// The packets that one key may protect, at up to 2 KiB each (RFC 9001, appendix B.1.1). Later
 /// datagrams travel in QUIC packets, whose keys are updated.
@@ -14,12 +17,14 @@ const HEADER_LENGTH: usize = size_of::<u32>();
 /// The key of the packets that this end sends, and that of the peer's.
 pub(crate) type DirectKeys = [[u8; 32]; 2];
 
-/// Whether `packet` is direct. Every QUIC packet has the bit 0x40 of its first byte set.
-pub(crate) fn is_direct_packet(packet: &[u8]) -> bool {
-    packet.first_chunk().is_some_and(|header| u32::from_be_bytes(*header) < MAX_PACKET_COUNT)
+/// Whether `packet` is a whole direct packet. Every QUIC packet has the bit 0x40 of its first byte set.
+pub fn is_direct_packet(packet: &[u8]) -> bool {
+    packet.last() != Some(&SEGMENT_MARKER)
+        && packet.first_chunk().is_some_and(|header| u32::from_be_bytes(*header) < MAX_PACKET_COUNT)
 }
 
 /// Both directions of one subflow's direct packets.
+#[repr(C, align(64))]
 pub(crate) struct DirectChannel {
     /// The frames that wait for [`emit_packets`](Self::emit_packets).
     frames: Vec<Bytes>,
@@ -64,16 +69,47 @@ impl DirectChannel {
         buffer: &mut Vec<u8>,
         mut emit: impl FnMut(&mut Vec<u8>),
     ) {
-        for frame in self.frames.drain(..) {
-            buffer.clear();
-            buffer.extend(self.sent_count.to_be_bytes());
-            buffer.extend_from_slice(&frame);
-            let (nonce, body) = (make_nonce(self.sent_count), &mut buffer[HEADER_LENGTH..]);
-            let tag = self.send_key.seal_in_place_separate_tag(nonce, Aad::empty(), body);
-            buffer.extend(tag.expect("a frame is far below the length limit of AES-GCM").as_ref());
-            self.sent_count += 1;
+        if self.frames.is_empty() {
+            return;
+        }
+        let mut frames = std::mem::take(&mut self.frames);
+        for frame in frames.drain(..) {
+            self.seal_packet(buffer, |buffer| buffer.extend_from_slice(&frame));
             emit(buffer);
         }
+        self.frames = frames;
+    }
+
+    /// Whether [`seal_packet`](Self::seal_packet) may be called: no frame waits, and the key is within its limit.
+    pub(crate) fn can_seal(&self) -> bool {
+        self.frames.is_empty() && self.sent_count < MAX_PACKET_COUNT
+    }
+
+    /// Replaces the content of `buffer` with a packet, whose frame `write_frame` appends.
+    pub(crate) fn seal_packet(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        write_frame: impl FnOnce(&mut Vec<u8>),
+    ) {
+        buffer.clear();
+        buffer.extend(self.sent_count.to_be_bytes());
+        write_frame(buffer);
+        let (nonce, body) = (make_nonce(self.sent_count), &mut buffer[HEADER_LENGTH..]);
+        let tag = self.send_key.seal_in_place_separate_tag(nonce, Aad::empty(), body);
+        buffer.extend_from_slice(
+            tag.expect("a frame is far below the length limit of AES-GCM").as_ref(),
+        );
+        self.sent_count += 1;
+    }
+
+    /// Starts to load what [`seal_packet`](Self::seal_packet) reads.
+    pub(crate) fn prefetch_send_key(&self) {
+        prefetch_value(&self.sent_count);
+        prefetch_value(&self.send_key);
+    }
+
+    pub(crate) fn prefetch_receive_key(&self) {
+        prefetch_value(&self.receive_key);
     }
 
     /// Returns the frame of a packet that is authentic and new.
@@ -93,9 +129,14 @@ impl DirectChannel {
         Some(packet.freeze())
     }
 
+    /// The packets that are missing before the newest that arrived.
+    pub(crate) fn get_missing_count(&self) -> u32 {
+        self.expected_count - self.received_count
+    }
+
     /// The packets that the peer has sent, up to the newest that arrived, and those that are missing.
     pub(crate) fn count_expected_and_lost_packets(&self) -> [u64; 2] {
-        [self.expected_count, self.expected_count - self.received_count].map(u64::from)
+        [self.expected_count, self.get_missing_count()].map(u64::from)
     }
 }
 
@@ -149,7 +190,7 @@ mod tests {
         let [mut sender, mut receiver] = make_ends();
         sender.sent_count = MAX_PACKET_COUNT - 1;
         let packet = seal_packet(&mut sender);
-        assert!(is_direct_packet(&packet));
+        assert!(is_direct_packet(&[&packet[..], &[0]].concat()));
         assert!(receiver.open_packet(packet).is_some());
         assert_eq!(sender.send_frame(Bytes::new()), Err(Bytes::new()));
     }

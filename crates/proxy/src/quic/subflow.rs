@@ -15,7 +15,7 @@ use crate::quic::chunk::{ChunkParser, StreamItem};
 use crate::quic::connection::{
     ConnectionKind, ConnectionSettings, LONG_HEADER_BIT, QuicConnection,
 };
-use crate::quic::direct::{DirectChannel, is_direct_packet};
+use crate::quic::direct::DirectChannel;
 use crate::quic::handshake_repeater::{HandshakeRepeater, ResponseRepeater};
 use crate::quic::recovery::{LengthLimit, ProbeTimer, ReceivedPackets};
 use crate::quic::segment::SEGMENT_MARKER;
@@ -93,6 +93,8 @@ pub(crate) struct Subflow {
     pub(crate) is_path_reliable: bool,
     /// The packets received, modulo 256.
     received_count: u8,
+    /// What remains of [`COPIED_TRANSMISSION_COUNT`].
+    remaining_copy_count: u8,
     timeout: Timestamp,
     datagram_sent_at: Timestamp,
     /// On a priority subflow, once it is usable and if the peer's version has direct packets.
@@ -106,8 +108,6 @@ pub(crate) struct Subflow {
     pub(crate) created_at: Timestamp,
     pub(crate) stalled_since: Option<StallStart>,
     local_instance: u64,
-    /// What remains of [`COPIED_TRANSMISSION_COUNT`].
-    remaining_copy_count: u8,
     /// At the shop: whether the next transmission has a report, which attaches the session to the hub
     /// that relays it.
     has_queued_report: bool,
@@ -287,19 +287,13 @@ impl Subflow {
         self.update_usability();
     }
 
-    /// Takes a QUIC packet or a direct one, and appends what it held to `incoming`.
+    /// Takes a QUIC packet, and appends what it held to `incoming`.
     pub(crate) fn handle_packet(
         &mut self,
         now: Timestamp,
         packet: BytesMut,
         incoming: &mut Vec<Incoming>,
     ) -> Result<(), ProtocolError> {
-        if is_direct_packet(&packet) {
-            let frame = self.direct.as_mut().and_then(|direct| direct.open_packet(packet));
-            self.unanswered_since.take_if(|_| frame.is_some());
-            incoming.extend(frame.map(Incoming::Datagram));
-            return Ok(());
-        }
         // quinn reads much of its 7 KB, which a connector's other sessions have evicted from the cache.
         prefetch_value(self);
         let is_short_header = packet.first().is_some_and(|first| first & LONG_HEADER_BIT == 0);
@@ -376,21 +370,67 @@ impl Subflow {
         self.connection.send_datagram(now, frame);
     }
 
-    /// During a call, a report travels in a direct packet, so that it causes no ACK.
     pub(crate) fn send_report(&mut self, now: Timestamp, frame: Bytes) {
         self.has_queued_report = self.connection.is_client();
         // Every packet of the peer answers it, and the peer reports on the call's datagrams.
         self.unanswered_since.get_or_insert(now);
-        let is_in_call = now < self.datagram_sent_at + VOICE_TIMER_SLACK;
-        if let Err(frame) = if is_in_call { self.send_direct(now, frame) } else { Err(frame) } {
+        let is_direct = self.is_report_direct(now);
+        if let Err(frame) = if is_direct { self.send_direct(now, frame) } else { Err(frame) } {
             self.send_datagram(now, frame, false);
         }
     }
 
+    /// Seals a real-time frame in a direct packet in `buffer`, unless other packets must precede or
+    /// accompany it. Returns whether it did.
+    pub(crate) fn seal_direct_packet(
+        &mut self,
+        now: Timestamp,
+        buffer: &mut Vec<u8>,
+        write_frame: impl FnOnce(&mut Vec<u8>),
+    ) -> bool {
+        let is_steady = self.is_confirmed
+            && !self.needs_poll
+            && now < self.timeout
+            && self.remaining_copy_count == 0
+            && !self.has_payments();
+        let Some(direct) = self.direct.as_mut().filter(|it| is_steady && it.can_seal()) else {
+            return false;
+        };
+        direct.seal_packet(buffer, write_frame);
+        buffer.push(self.generation);
+        self.datagram_sent_at = now;
+        true
+    }
+
+    pub(crate) fn get_direct_channel(&self) -> Option<&DirectChannel> {
+        self.direct.as_deref()
+    }
+
+    /// Returns the frame of a direct packet that is authentic and new, and whether it follows a gap.
+    pub(crate) fn open_direct_packet(&mut self, packet: BytesMut) -> Option<(Bytes, bool)> {
+        let direct = self.direct.as_mut()?;
+        direct.prefetch_receive_key();
+        let missing_count = direct.get_missing_count();
+        let frame = direct.open_packet(packet)?;
+        self.unanswered_since = None;
+        Some((frame, direct.get_missing_count() > missing_count))
+    }
+
+    /// Whether a report that leaves at `now` travels in a direct packet, so that it causes no ACK.
+    pub(crate) fn is_report_direct(&self, now: Timestamp) -> bool {
+        now < self.datagram_sent_at + VOICE_TIMER_SLACK
+            && self.direct.is_some()
+            && !self.has_payments()
+    }
+
+    /// The ACK of a later QUIC packet shows the loss of a payment sooner than the probe timer does.
+    fn has_payments(&self) -> bool {
+        self.sent_chunks.iter().any(|chunk| chunk.flow != FlowId::CONTROL)
+    }
+
     /// Returns `frame` if it must travel in a QUIC packet.
     fn send_direct(&mut self, now: Timestamp, frame: Bytes) -> Result<(), Bytes> {
-        // The ACK of a later packet shows the loss of a payment sooner than QUIC's probe timer does.
-        let has_payments = self.sent_chunks.iter().any(|chunk| chunk.flow != FlowId::CONTROL);
+        let has_payments = self.has_payments();
         let Some(direct) = self.direct.as_mut().filter(|_| !has_payments) else {
             return Err(frame);
         };

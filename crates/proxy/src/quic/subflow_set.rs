@@ -44,7 +44,7 @@ const ELASTIC_STALL_RTTS: u32 = 8;
 const SUSPENSION_TIME: Duration = Duration::from_secs(2);
 /// A chunk on a path that its class has left is overdue after two RTTs and this margin, which covers
 /// the interval between reports.
-const ABANDONED_CHUNK_MARGIN: Duration = Duration::from_millis(150);
+pub(crate) const ABANDONED_CHUNK_MARGIN: Duration = Duration::from_millis(150);
 /// Another path also takes over when the queue delay exceeds the first of these times, and the
 /// chunks in flight need more than the second to leave the queue. Both are in seconds.
 const LONG_QUEUE_DELAY: f32 = 0.25;
@@ -191,6 +191,12 @@ impl SubflowSet {
                 reinject(std::iter::from_fn(pop_chunk), flows);
             }
         }
+    }
+
+    /// Starts to load the key of the subflow's next direct packet.
+    pub(crate) fn prefetch_send_key(&self, index: SubflowIndex) {
+        let direct = self.slots[index.0].current.as_ref().and_then(|it| it.get_direct_channel());
+        direct.into_iter().for_each(|direct| direct.prefetch_send_key());
     }
 
     pub(crate) fn is_usable(&self, index: SubflowIndex) -> bool {

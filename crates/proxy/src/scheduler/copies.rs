@@ -1,18 +1,20 @@
 //! Sends the copies of voice and payments, and the messages that must cross a particular hub.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use nestgate_wire::{Class, GatewayId, MAX_PATHS, Timestamp};
 
-use super::{Content, Scheduler};
-use crate::congestion::pacer::PriorityTraffic;
-use crate::datagram::DatagramFrame;
+use super::{Content, Scheduler, emit_payload};
+use crate::congestion::pacer::{Pacer, PriorityTraffic};
+use crate::flow::table::FlowTable;
 use crate::flow_descriptor::FlowId;
 use crate::packet::InnerPacket;
+use crate::quic::subflow::Subflow;
 use crate::quic::subflow_set::SubflowIndex;
-use crate::redundancy::{CopyQueue, CopyRoute, Payload};
+use crate::redundancy::{CopyQueue, CopyRoute, Frame, Payload};
 
 /// A hub that has relayed an Initial takes copies for this long: three RTTs of a satellite.
 const RELAY_LIFETIME: Duration = Duration::from_secs(2);
@@ -27,10 +29,25 @@ pub(crate) struct Copies {
     pub(crate) handshake_relays: HandshakeRelays,
     pub(crate) hub_messages: VecDeque<HubMessage>,
     /// Those of payments and of voice, indexed by `Class as usize`.
-    queues: [CopyQueue; 2],
+    pub(crate) queues: [CopyQueue; 2],
+    pub(crate) direct_control: Option<DirectControl>,
+}
+
+/// Bytes of the control flow that only direct packets have carried.
+pub(crate) struct DirectControl {
+    pub(crate) range: Range<u64>,
+    /// When the peer should have acknowledged them.
+    pub(crate) overdue_at: Timestamp,
 }
 
 impl Copies {
+    /// Returns the unacknowledged bytes of `direct_control` to the control flow, for a QUIC stream.
+    pub(crate) fn withdraw_direct_control(&mut self, flows: &mut FlowTable) {
+        if let Some(DirectControl { range, .. }) = self.direct_control.take() {
+            flows.control.send.mark_unsent(range);
+        }
+    }
+
     /// Discards all that belongs to the peer's previous instance.
     pub(crate) fn clear(&mut self) {
         let Self { handshake_hub, handshake_relays, .. } = *self;
@@ -77,32 +94,40 @@ pub(crate) struct HubMessage {
     pub(crate) frame: Bytes,
 }
 
-impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
-    /// Records a datagram that is about to leave on `path`. Returns the repeat that must precede it.
-    pub(super) fn record_datagram(
-        &mut self,
-        path: usize,
-        class: Class,
-        frame: &DatagramFrame,
-    ) -> Option<Bytes> {
-        if class != Class::Voice || !frame.realtime {
-            return None;
-        }
-        let queue = &mut self.copies.queues[class as usize];
-        if frame.is_fragment {
-            queue.record_fragment(frame.received_at, frame.flow);
-            return None;
-        }
-        let route = CopyRoute::Path { path, repeat_count: self.routes.repeat_counts[path] };
-        let has_repeats = self.routes.repeat_counts.iter().any(|&count| count > 0);
-        let repeat = has_repeats.then(|| queue.take_last_repeat(self.now, frame.flow, route));
-        let rtt = self.paths[path].controller.signal.base_rtt;
-        let payload =
-            Payload::Datagram { frame: frame.bytes.clone(), received_at: frame.received_at };
-        queue.push(self.now, path, rtt, frame.flow, payload);
-        repeat.flatten()
-    }
+/// Sends frames on one subflow: at once in direct packets, or else with its next flush.
+pub(super) struct FrameWriter<'a, Emit> {
+    pub(super) now: Timestamp,
+    pub(super) subflow: &'a mut Subflow,
+    pub(super) pacer: &'a mut Pacer,
+    pub(super) buffer: &'a mut Vec<u8>,
+    pub(super) emit: &'a mut Emit,
+    pub(super) template: InnerPacket<'static>,
+    pub(super) output: FrameOutput,
+}
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct FrameOutput {
+    pub(super) sent_bytes: usize,
+    pub(super) needs_flush: bool,
+}
+
+impl<Emit: FnMut(InnerPacket<'_>)> FrameWriter<'_, Emit> {
+    pub(super) fn write_frame(&mut self, frame: Frame<'_>) {
+        let Self { now, template, .. } = *self;
+        if template.realtime
+            && self.subflow.seal_direct_packet(now, self.buffer, |buffer| frame.encode(buffer))
+        {
+            self.output.sent_bytes += emit_payload(self.pacer, self.emit, template, self.buffer);
+        } else {
+            let mut bytes = Vec::new();
+            frame.encode(&mut bytes);
+            self.subflow.send_datagram(now, bytes.into(), template.realtime);
+            self.output.needs_flush = true;
+        }
+    }
+}
+
+impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// The number of chunks in flight on the priority subflow of `path`.
     pub(super) fn count_priority_chunks(&mut self, path: usize) -> usize {
         let subflow = self.subflows.get_usable(SubflowIndex::new(path, Class::Payment));
@@ -142,51 +167,69 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 self.flush_through(Some(hub), path, Content::Message);
             }
         }
-        for class in [Class::Voice, Class::Payment] {
-            let Some(pinned) = self.routes.pinned[class as usize] else { continue };
-            if self.copies.standby.is_some() {
-                self.send_class_copies(class, pinned, CopyRoute::Standby);
-            }
-            if self.session_limiter.get_rate(self.now, Class::Video).is_some() {
-                // The data centre is so overloaded that it sheds video, and copies would add to that.
-                continue;
-            }
-            for path in std::iter::once(pinned).chain(self.routes.copy_paths[class as usize]) {
-                let repeat_count = self.routes.repeat_counts[path];
-                let repeats_payments =
-                    class == Class::Payment && self.routes.repeats_payments[path];
-                if path != pinned || repeat_count > 0 || repeats_payments {
-                    self.send_class_copies(class, path, CopyRoute::Path { path, repeat_count });
-                }
+        self.send_class_copies(Class::Voice);
+        self.send_class_copies(Class::Payment);
+    }
+
+    pub(super) fn send_class_copies(&mut self, class: Class) {
+        let Some(pinned) = self.routes.pinned[class as usize] else { return };
+        if self.copies.standby.is_some() {
+            self.send_route_copies(class, pinned, CopyRoute::Standby);
+        }
+        for path in std::iter::once(pinned).chain(self.routes.copy_paths[class as usize]) {
+            let repeat_count = self.routes.repeat_counts[path];
+            let repeats_payments = class == Class::Payment && self.routes.repeats_payments[path];
+            // Copies would add to the load of a data centre that already sheds video.
+            if (path != pinned || repeat_count > 0 || repeats_payments)
+                && self.session_limiter.get_rate(self.now, Class::Video).is_none()
+            {
+                self.send_route_copies(class, path, CopyRoute::Path { path, repeat_count });
             }
         }
     }
 
     /// Copies count against the rate of their class. Those that exceed it are skipped. They do not
     /// wait for a shallow buffer, which is never empty beside a transfer.
-    fn send_class_copies(&mut self, class: Class, path: usize, route: CopyRoute) {
+    fn send_route_copies(&mut self, class: Class, path: usize, route: CopyRoute) {
+        let (now, queue) = (self.now, &mut self.copies.queues[class as usize]);
+        if queue.is_empty() {
+            return;
+        }
         let Some(subflow) = self.subflows.get_usable(SubflowIndex::new(path, class)) else {
             return;
         };
-        let is_voice = class == Class::Voice;
-        let traffic = if is_voice { PriorityTraffic::Voice } else { PriorityTraffic::Payments };
-        self.paths[path].pacer.refill(self.now);
-        let has_credit = self.paths[path].pacer.get_priority_credit_time(traffic) <= self.now;
-        let mut has_frames = false;
-        let queue = &mut self.copies.queues[class as usize];
-        let next_at = queue.poll_copies(self.now, class, route, self.flows, |frame| {
+        let (traffic, content) = match class {
+            Class::Voice => (PriorityTraffic::Voice, Content::Realtime),
+            _ => (PriorityTraffic::Payments, Content::Message),
+        };
+        let hub = self.copies.standby.filter(|_| matches!(route, CopyRoute::Standby));
+        let mut writer = FrameWriter {
+            now,
+            subflow,
+            pacer: &mut self.paths[path].pacer,
+            buffer: self.buffer,
+            emit: &mut self.emit,
+            template: InnerPacket { hub, ..content.make_packet(path, class) },
+            output: FrameOutput::default(),
+        };
+        let mut has_credit = None;
+        let next_at = queue.poll_copies(now, class, route, self.flows, |frame| {
+            let has_credit = *has_credit.get_or_insert_with(|| {
+                writer.pacer.refill(now);
+                writer.pacer.get_priority_credit_time(traffic) <= now
+            });
             if has_credit {
-                subflow.send_datagram(self.now, frame, is_voice);
-                has_frames = true;
+                writer.write_frame(frame);
             }
             has_credit
         });
+        let FrameOutput { mut sent_bytes, needs_flush } = writer.output;
         self.timeout = self.timeout.min(next_at);
-        if has_frames {
-            let hub = self.copies.standby.filter(|_| matches!(route, CopyRoute::Standby));
-            let content = if is_voice { Content::Realtime } else { Content::Message };
-            let bytes = self.flush_through(hub, path, content);
-            self.paths[path].pacer.charge_priority(traffic, bytes);
+        if needs_flush {
+            sent_bytes += self.flush_through(hub, path, content);
+        }
+        if sent_bytes > 0 {
+            self.paths[path].pacer.charge_priority(traffic, sent_bytes);
         }
     }
 

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use nestgate_wire::Class;
+use nestgate_wire::{Class, MAX_PATHS};
 
 use super::chunk_writer::ChunkWriter;
+use super::copies::{FrameOutput, FrameWriter};
 use super::starvation::StarvationGuard;
 use super::{Content, PathSender, Scheduler, fill_packet};
 use crate::congestion::pacer::PriorityTraffic;
@@ -12,8 +13,24 @@ use crate::datagram::TransitTime;
 use crate::flow_descriptor::FlowId;
 use crate::packet::InnerPacket;
 use crate::quic::subflow_set::SubflowIndex;
+use crate::redundancy::{CopyRoute, Frame};
 
 impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
+    /// Sends the queued voice datagrams on `path` while they need not wait, and their copies. It
+    /// examines no other traffic.
+    pub(crate) fn send_calls(&mut self, path: usize) {
+        self.paths[path].pacer.refill(self.now);
+        while self.datagrams.has_queued(Class::Voice)
+            && !self.paths[path].pacer.has_priority_backlog
+            && self.paths[path].pacer.get_priority_send_time(PriorityTraffic::Voice) <= self.now
+            && self.subflows.is_usable(SubflowIndex::new(path, Class::Voice))
+        {
+            let bytes = self.send_datagram(path, Class::Voice).unwrap_or(0);
+            self.paths[path].pacer.charge_priority(PriorityTraffic::Voice, bytes);
+        }
+        self.send_class_copies(Class::Voice);
+    }
+
     /// Returns whether traffic is left waiting.
     pub(super) fn send_priority_traffic(&mut self, path: usize) -> bool {
         let index = SubflowIndex::new(path, Class::Payment);
@@ -109,13 +126,30 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             queue_delay: Duration::from_secs_f32(sender.controller.signal.peak_queue_delay),
         };
         let frame = self.datagrams.pop_frame(now, class, transit_time)?;
-        let repeat = self.record_datagram(path, class, &frame);
-        let subflow = self.subflows.get_usable(SubflowIndex::new(path, class))?;
-        for bytes in repeat.into_iter().chain([frame.bytes]) {
-            subflow.send_datagram(now, bytes, frame.realtime);
-        }
         let content = if frame.realtime { Content::Realtime } else { Content::Message };
-        Some(self.flush(path, class, content))
+        let mut writer = FrameWriter {
+            now,
+            subflow: self.subflows.get_usable(SubflowIndex::new(path, class))?,
+            pacer: &mut self.paths[path].pacer,
+            buffer: self.buffer,
+            emit: &mut self.emit,
+            template: content.make_packet(path, class),
+            output: FrameOutput::default(),
+        };
+        let is_call = class == Class::Voice && frame.realtime;
+        let calls = &mut self.copies.queues[Class::Voice as usize];
+        if is_call && frame.header.fragment.is_none() && self.routes.repeat_counts != [0; MAX_PATHS]
+        {
+            let route = CopyRoute::Path { path, repeat_count: self.routes.repeat_counts[path] };
+            let repeat = calls.take_last_repeat(now, frame.header.flow, route);
+            repeat.into_iter().for_each(|repeat| writer.write_frame(Frame::Datagram(repeat)));
+        }
+        writer.write_frame(Frame::Datagram(&frame));
+        let FrameOutput { sent_bytes, needs_flush } = writer.output;
+        if is_call && let Some(buffer) = calls.record_datagram(now, path, frame) {
+            self.datagrams.spare_payload = buffer;
+        }
+        Some(sent_bytes + if needs_flush { self.flush(path, class, content) } else { 0 })
     }
 
     /// Sends one packet of the payment or voice streams, and returns its bytes.
@@ -137,6 +171,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         let Some(subflow) = self.subflows.get_usable(index).filter(|_| has_unsent) else {
             return false;
         };
+        // A message must not wait for the repair of earlier bytes.
+        self.copies.withdraw_direct_control(self.flows);
         let mut writer = ChunkWriter::for_stream(self.now, subflow, packet_size);
         writer.add_chunk(self.flows, FlowId::CONTROL, 0, usize::MAX);
         writer.finish(self.flows);

@@ -31,7 +31,15 @@ impl Session {
     }
 
     pub(super) fn record_payload(&mut self, now: Timestamp) {
+        self.needs_turn |= self.is_idle(now);
         self.idle_at = now + IDLE_DELAY;
+    }
+
+    /// Call it after a report or a control message, which can have released bytes for sending.
+    pub(super) fn record_answer(&mut self) {
+        self.needs_turn |= self.flows.is_peer_unreachable;
+        self.needs_send |= self.flows.has_deferred_messages()
+            || Class::ALL.into_iter().any(|class| self.flows.get_scheduled_count(class) > 0);
     }
 
     /// Call it before each report.

@@ -60,6 +60,7 @@ impl Session {
         if fastest.is_some_and(|path| path != control) {
             self.peer.clock_sample_path = fastest;
             self.peer.reported_at = None;
+            self.needs_turn = true;
         }
     }
 }

@@ -50,6 +50,7 @@ impl Session {
         for index in SubflowIndex::iter_all() {
             self.subflows.reinject_chunks(index, &mut self.flows, |_| true);
         }
+        self.copies.withdraw_direct_control(&mut self.flows);
         let mut unconfirmed_routed = self.unconfirmed_routed.clone();
         for (class, queue) in Class::ALL.into_iter().zip(&self.routed) {
             for packet in queue.iter_packets() {

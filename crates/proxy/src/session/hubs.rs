@@ -38,6 +38,8 @@ const MIN_LOSS_PACKETS: f32 = 50.0;
 /// The least time between samples: about that between QUIC's ACKs. It adds to the time in which a
 /// shop leaves a lossy hub.
 const LOSS_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+/// From this loss, a timer takes each sample.
+const MIN_SAMPLED_LOSS: f32 = 0.015;
 /// The stream bytes that count as one packet.
 const PACKET_BYTES: u64 = 1400;
 /// A loss that has doubled and risen by this many percent is reported at once.
@@ -201,14 +203,17 @@ impl Session {
             self.hubs.standby = Some(standby);
         }
         let rtt = Duration::from_secs_f32(self.get_signal(path).base_rtt);
+        self.needs_turn = true;
         self.hubs.notice_path = path;
         self.hubs.peer_suspects_until = now + (rtt + PEER_SUSPICION_HOLD).min(MAX_SUSPICION);
     }
 
     pub(super) fn read_hub_fields(&mut self, report: &Report) {
         self.hubs.peer_loss_percent = report.loss_percent;
-        if self.subflows.credentials.side == Side::Connector {
+        if self.hubs.standby != report.standby && self.subflows.credentials.side == Side::Connector
+        {
             self.hubs.standby = report.standby;
+            self.needs_turn = true;
         }
     }
 
@@ -219,25 +224,30 @@ impl Session {
     }
 
     /// Counts what the inner layer has lost. Unlike the outer layer's loss, that covers both legs.
-    pub(super) fn measure_loss(&mut self, now: Timestamp) {
-        if now < self.hubs.meters[0].updated_at + LOSS_SAMPLE_INTERVAL {
-            return;
-        }
+    /// Returns when to measure again. While nothing is lost, the next turn is early enough.
+    pub(super) fn measure_loss(&mut self, now: Timestamp) -> Timestamp {
+        let sample_at = self.hubs.meters[0].updated_at + LOSS_SAMPLE_INTERVAL;
         let index = self.routes.control.map(|path| SubflowIndex::new(path, Class::Payment));
-        let Some(subflow) = index.and_then(|index| self.subflows.get_usable(index)) else { return };
-        let mut stream_totals = [0; 2];
-        for counters in &self.flows.counters {
-            stream_totals[0] += counters.stream_bytes_accepted / PACKET_BYTES;
-            stream_totals[1] += counters.stream_bytes_reinjected / PACKET_BYTES;
-        }
-        let totals = [subflow.count_sent_and_lost_packets(), stream_totals];
-        for (meter, totals) in self.hubs.meters.iter_mut().zip(totals) {
-            meter.record_totals(now, totals);
-            // These packets were lost with the previous hub.
-            if now - self.attached_at < LOSS_TIME {
-                meter.recent_counts = [0.0; 2];
+        let subflow =
+            index.filter(|_| now >= sample_at).and_then(|it| self.subflows.get_usable(it));
+        if let Some(subflow) = subflow {
+            let mut stream_totals = [0; 2];
+            for counters in &self.flows.counters {
+                stream_totals[0] += counters.stream_bytes_accepted / PACKET_BYTES;
+                stream_totals[1] += counters.stream_bytes_reinjected / PACKET_BYTES;
+            }
+            let totals = [subflow.count_sent_and_lost_packets(), stream_totals];
+            for (meter, totals) in self.hubs.meters.iter_mut().zip(totals) {
+                meter.record_totals(now, totals);
+                // These packets were lost with the previous hub.
+                if now - self.attached_at < LOSS_TIME {
+                    meter.recent_counts = [0.0; 2];
+                }
             }
         }
+        let is_lossy = self.hubs.meters.iter().any(|meter| meter.get_loss() >= MIN_SAMPLED_LOSS);
+        let sample_at = self.hubs.meters[0].updated_at + LOSS_SAMPLE_INTERVAL;
+        if is_lossy && now < sample_at { sample_at } else { Timestamp::MAX }
     }
 
     /// Decides whether the standby takes copies, and queues the notice for the peer. Returns when
@@ -258,6 +268,8 @@ impl Session {
                 && self.attachment.is_some_and(|attachment| attachment.hub != hub)
                 && self.flows.get_flow_count() > 0
         });
+        // Any packet or signal can end the copies, so each one gets a turn meanwhile.
+        self.needs_turn |= self.copies.standby.is_some();
         let (true, Some(hub), Some(path)) = (is_suspect, self.copies.standby, self.routes.control)
         else {
             return if now < answer_due_at { answer_due_at } else { Timestamp::MAX };
@@ -302,6 +314,7 @@ impl Session {
             encode_record(header, &mut frame);
             frame.resize(frame.len() + padding, 0);
             self.copies.hub_messages.push_back(HubMessage { hub, path, frame: frame.into() });
+            self.needs_send = true;
         }
     }
 }

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use nestgate_wire::{Class, ResetReason, Timestamp, encode_record, split_record};
 
-use super::Session;
+use super::{DirectInput, Session};
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
+use crate::flow_descriptor::FlowId;
 use crate::message::DatagramHeader;
 use crate::quic::chunk::{StreamItem, split_chunk};
+use crate::quic::direct::is_direct_packet;
 use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::SubflowIndex;
 
@@ -23,6 +25,13 @@ impl Session {
         class: Class,
         mut packet: BytesMut,
     ) {
+        if is_direct_packet(&packet) {
+            if let DirectInput::Datagram(_, datagram) = self.handle_direct_packet(now, path, packet)
+            {
+                self.flows.events.push_back(SessionEvent::Datagram(datagram));
+            }
+            return;
+        }
         let Some(&generation) = packet.last() else { return };
         packet.truncate(packet.len() - 1);
         let index = SubflowIndex::new(path, class);
@@ -70,13 +79,15 @@ impl Session {
         });
         incoming.clear();
         self.incoming = incoming;
-        if let Err(error) = result {
-            tracing::warn!(%error, "the peer violated the session protocol");
-            self.reset(ResetReason::ProtocolError);
-        }
+        result.unwrap_or_else(|error| self.handle_protocol_error(error));
     }
 
-    fn handle_incoming(
+    pub(super) fn handle_protocol_error(&mut self, error: ProtocolError) {
+        tracing::warn!(%error, "the peer violated the session protocol");
+        self.reset(ResetReason::ProtocolError);
+    }
+
+    pub(super) fn handle_incoming(
         &mut self,
         now: Timestamp,
         path: usize,
@@ -86,10 +97,8 @@ impl Session {
     ) -> Result<(), ProtocolError> {
         match item {
             Incoming::Stream(StreamItem::Data(flow, offset, data)) => {
-                self.needs_turn = true;
                 self.received_at = now;
-                self.peer.unreported_bytes += data.len() as u64;
-                self.flows.receive_chunk(now, flow, offset, data)?;
+                self.receive_priority_chunk(now, flow, offset, data)?;
             }
             Incoming::Stream(StreamItem::Instance(_)) => {}
             Incoming::Duplicate(length) => {
@@ -101,18 +110,13 @@ impl Session {
                     .map_err(|_| ProtocolError::Malformed("datagram header"))?;
                 let Some(header) = header else { return Ok(()) };
                 let payload = frame.slice_ref(payload);
-                self.needs_turn |= !matches!(
-                    header,
-                    DatagramHeader::Application(_) | DatagramHeader::Chunks { .. }
-                );
                 match header {
                     DatagramHeader::Report(report) => self.handle_report(now, path, report)?,
                     DatagramHeader::Application(header) => {
                         self.handle_datagram(now, header, payload)
                     }
                     DatagramHeader::Chunk { flow, offset } => {
-                        self.peer.unreported_bytes += payload.len() as u64;
-                        self.flows.receive_chunk(now, flow, offset, payload)?;
+                        self.receive_priority_chunk(now, flow, offset, payload)?
                     }
                     DatagramHeader::Chunks { number } => {
                         self.record_chunk_packet(
@@ -157,6 +161,19 @@ impl Session {
             }
         }
         self.release_early_datagrams(now);
+        Ok(())
+    }
+
+    fn receive_priority_chunk(
+        &mut self,
+        now: Timestamp,
+        flow: FlowId,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<(), ProtocolError> {
+        self.peer.unreported_bytes += data.len() as u64;
+        self.flows.receive_chunk(now, flow, offset, data)?;
+        self.record_answer();
         Ok(())
     }
 

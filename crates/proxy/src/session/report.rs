@@ -9,7 +9,7 @@ use crate::datagram::Arrival;
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow_descriptor::FlowId;
-use crate::message::{DatagramHeader, Report};
+use crate::message::{DatagramHeader, Progress, Report};
 use crate::quic::subflow_set::SubflowIndex;
 use crate::side::Side;
 
@@ -80,6 +80,11 @@ impl Session {
             signals,
             &mut self.flows,
         );
+        self.record_answer();
+        // The turn measures the loss.
+        self.needs_turn |= report.subflows.iter().any(
+            |receipt| matches!(&receipt.progress, Progress::Packets(it) if it.run_lengths.len() > 1),
+        );
         self.unconfirmed_routed.handle_receipts(report.routed.as_deref());
         for receipt in report.datagrams {
             self.datagrams.handle_receipt(receipt);
@@ -122,7 +127,7 @@ impl Session {
         if self.subflows.get_usable(index).is_some_and(|subflow| subflow.has_unsent_finished()) {
             return now;
         }
-        self.flows.announce_deliveries();
+        self.announce_deliveries(now, index);
         let report = Report {
             clock: self.datagrams.peer_clock.read_micros(now),
             clock_details: self.datagrams.peer_clock.take_details(now),
@@ -138,7 +143,7 @@ impl Session {
             batch_micros: batch_time.min(MAX_PEER_BATCH_TIME).as_micros() as u16,
             routed: Some(self.peer.routed_receipts.take_receipts()),
         };
-        let mut frame = Vec::new();
+        let mut frame = Vec::with_capacity(128);
         encode_record(&DatagramHeader::Report(report), &mut frame);
         if let Some(subflow) = self.subflows.get_usable(index) {
             subflow.send_report(now, frame.into());

@@ -98,12 +98,21 @@ impl Session {
     ) -> Timestamp {
         self.needs_send = false;
         self.flows.advanced_at = now;
-        let scheduler = Scheduler {
+        let limited_time = self.session_limiter.get_batch_time(now, self.subflows.credentials.side);
+        let batch_time = batch_time.max(limited_time).as_secs_f64();
+        Scheduler { lowest_priority, batch_time, ..self.make_scheduler(now, buffer, emit) }.run()
+    }
+
+    pub(super) fn make_scheduler<'a, Emit>(
+        &'a mut self,
+        now: Timestamp,
+        buffer: &'a mut Vec<u8>,
+        emit: Emit,
+    ) -> Scheduler<'a, Emit> {
+        Scheduler {
             now,
-            lowest_priority,
-            batch_time: batch_time
-                .max(self.session_limiter.get_batch_time(now, self.subflows.credentials.side))
-                .as_secs_f64(),
+            lowest_priority: Priority::Urgent,
+            batch_time: 0.0,
             routes: &self.adjusted_routes,
             paths: &mut self.paths,
             subflows: &mut self.subflows,
@@ -117,7 +126,6 @@ impl Session {
             buffer,
             emit,
             timeout: Timestamp::MAX,
-        };
-        scheduler.run()
+        }
     }
 }

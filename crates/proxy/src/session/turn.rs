@@ -44,11 +44,10 @@ impl Session {
         self.expire_routed_packets(now);
         self.flows.advanced_at = now;
         self.update_activity(now);
-        self.measure_loss(now);
-        self.update_hub_state(now)
+        self.measure_loss(now)
+            .min(self.update_hub_state(now))
             .min(self.send_report(now, batch_time))
             .min(self.maintenance_at)
-            .min(self.flows.release_deferred(now))
             .min(self.datagrams.poll_timeout())
             .min(self.unconfirmed_routed.poll_timeout())
     }
@@ -64,6 +63,7 @@ impl Session {
             signals,
             &mut self.flows,
         );
+        self.withdraw_overdue_control(now);
         self.datagrams.expire_queued(now);
         self.measure_packet_queues();
         self.flows.run_maintenance(now);

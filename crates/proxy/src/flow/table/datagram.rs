@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use nestgate_wire::{FlowEnd, Timestamp};
 
-use super::{Flow, FlowTable};
+use super::FlowTable;
+use crate::datagram::DatagramFlow;
 use crate::flow_descriptor::{FlowId, FlowProfile};
 use crate::message::{ApplicationHeader, ControlMessage};
 
@@ -18,15 +19,20 @@ impl FlowTable {
         !self.is_local(id) && id.0 > self.highest_remote_id
     }
 
-    /// Takes a datagram or a fragment from a subflow.
+    /// Names the owner's handle of a datagram flow, which its datagrams from direct packets carry.
+    pub fn set_datagram_handle(&mut self, id: FlowId, handle: u64) {
+        self.datagram_flows.find_mut(id).into_iter().for_each(|flow| flow.handle = handle);
+    }
+
+    /// Takes a datagram or a fragment from a subflow. Returns its flow's handle, and a whole payload.
     pub(crate) fn receive_datagram(
         &mut self,
         now: Timestamp,
         header: ApplicationHeader,
         payload: Bytes,
-    ) -> Option<Bytes> {
-        let profile = self.record_datagram_activity(now, header.flow)?.profile;
-        self.flows.get_mut(&header.flow)?.datagrams.receive(header, payload, profile.realtime)
+    ) -> Option<(u64, Bytes)> {
+        let flow = self.record_datagram_activity(now, header.flow)?;
+        Some((flow.handle, flow.receiver.receive(header, payload, flow.profile.realtime)?))
     }
 
     /// Records that a datagram flow sends, and returns its profile. It counts and refuses a shed flow.
@@ -35,27 +41,43 @@ impl FlowTable {
         now: Timestamp,
         id: FlowId,
     ) -> Option<FlowProfile> {
-        let &Flow { profile, is_shed, .. } = self.record_datagram_activity(now, id)?;
-        self.counters[profile.class as usize].datagrams_refused += u64::from(is_shed);
+        let &mut DatagramFlow { profile, is_shed, .. } = self.record_datagram_activity(now, id)?;
+        if is_shed {
+            self.counters[profile.class as usize].datagrams_refused += 1;
+        }
         (!is_shed).then_some(profile)
     }
 
-    /// The profile of an open flow that no budget sheds.
+    /// The profile of an open datagram flow that no budget sheds.
     pub(crate) fn get_sending_profile(&self, id: FlowId) -> Option<FlowProfile> {
-        self.flows.get(&id).filter(|flow| !flow.is_shed).map(|flow| flow.profile)
+        self.datagram_flows.find(id).filter(|flow| !flow.is_shed).map(|flow| flow.profile)
     }
 
-    fn record_datagram_activity(&mut self, now: Timestamp, id: FlowId) -> Option<&Flow> {
-        let flow = self.flows.get_mut(&id).filter(|flow| flow.is_datagram_flow())?;
-        flow.datagram_at = now;
+    /// Call it when a flow has got its opening, another profile, or has been shed or resumed.
+    pub(super) fn update_datagram_flow(&mut self, id: FlowId) {
+        if let Some(flow) = self.flows.get(&id).filter(|flow| flow.is_datagram_flow()) {
+            self.datagram_flows.update_flow(flow.created_at, id, flow.profile, flow.is_shed);
+        }
+    }
+
+    fn record_datagram_activity(
+        &mut self,
+        now: Timestamp,
+        id: FlowId,
+    ) -> Option<&mut DatagramFlow> {
+        if self.datagram_flows.find(id).is_none() {
+            // A datagram can share a packet with its opening, which the owner has yet to accept.
+            self.update_datagram_flow(id);
+        }
+        let flow = self.datagram_flows.find_mut(id)?;
+        flow.active_at = now;
         Some(flow)
     }
 
     pub(super) fn close_idle_flows(&mut self, now: Timestamp) {
-        let is_idle =
-            |flow: &Flow| flow.is_datagram_flow() && now - flow.datagram_at > DATAGRAM_IDLE_TIMEOUT;
-        let idle: Vec<_> =
-            self.flows.iter().filter(|entry| is_idle(entry.1)).map(|entry| *entry.0).collect();
+        let idle =
+            self.datagram_flows.iter().filter(|it| now - it.active_at > DATAGRAM_IDLE_TIMEOUT);
+        let idle: Vec<_> = idle.map(|flow| flow.id).collect();
         for id in idle {
             self.remove_flow(id, FlowEnd::Finished);
             self.send_control(ControlMessage::Close(id, None));

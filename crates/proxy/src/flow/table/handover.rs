@@ -54,7 +54,10 @@ impl FlowTable {
             peer_abort: flow.peer_abort,
             stream: flow.stream.export_state(),
             window: (!flow.window.is_initial()).then(|| flow.window.clone()),
-            next_datagram_sequence: flow.datagrams.next_sequence,
+            next_datagram_sequence: self
+                .datagram_flows
+                .find(id)
+                .map_or(0, |it| it.receiver.next_sequence),
         });
         FlowTableState {
             control: self.control.export_state(),
@@ -84,13 +87,16 @@ impl FlowTable {
             flow.peer_abort = state.peer_abort;
             flow.stream = state.stream.into();
             flow.window = state.window.unwrap_or_default();
-            flow.datagrams.next_sequence = state.next_datagram_sequence;
             self.buffered_bytes += flow.stream.send.get_length() + flow.stream.get_held_length();
             if flow.stream.delivered != flow.stream.announced {
                 self.unannounced.push(state.id);
             }
             schedule_flow(&mut self.schedules, state.id, &mut flow);
             self.flows.insert(state.id, flow);
+            self.update_datagram_flow(state.id);
+            if let Some(flow) = self.datagram_flows.find_mut(state.id) {
+                flow.receiver.next_sequence = state.next_datagram_sequence;
+            }
         }
     }
 }

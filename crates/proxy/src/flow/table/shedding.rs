@@ -24,6 +24,10 @@ impl FlowTable {
                 flow.is_shed = shedding.is_shed(flow.profile.class, flow.opening.as_ref());
                 flow.stream.is_scheduled = false;
                 schedule_flow(&mut self.schedules, id, flow);
+                self.datagram_flows
+                    .find_mut(id)
+                    .into_iter()
+                    .for_each(|it| it.is_shed = flow.is_shed);
             }
         }
     }
