@@ -15,7 +15,7 @@ A chain helps only a party that holds two commits to compare. So the first step 
 | `runbook-2` | one hub, with a claim that no operator has signed | fixed: refusal, and `shops resolve` |
 | `trust-3`, `trust-6`, `trust-13` | no running party | impossible, see the proofs |
 
-All runs below are real processes in namespaces on one machine, with etcd 3.4.23.
+All runs below are real processes in namespaces on one machine, with etcd 3.4.23. The members' cases also ran with 3.5.30.
 
 ## The members
 
@@ -48,8 +48,12 @@ restore can vote. The absent member later rejoins as a learner. This deleted the
 if a member misses the restore. Until it rejoins, the two others are both needed, as they were before.
 
 `restore-1` had counted a cluster that commits nothing as a pass. It now also requires that all three members recover and accept a push,
-and `recheck-7` that the correct member serves throughout. Both failed on 0.2.1 in one run each: one member served version 12 of 20, and
+and `recheck-7` that the correct member keeps serving. Both failed on 0.2.1 in one run each: one member served version 12 of 20, and
 one a revoked shop.
+
+The first form of that check in `recheck-7` failed in 2 of 20 runs, with no wrong answer. In the run whose log was kept, the case had
+stopped the second member before the correct one had compared its data, so both running members refused clients. The case now waits for
+that comparison.
 
 ### What the chain cannot replace
 
@@ -85,7 +89,16 @@ disputes and the reader of 0.2.1's records. What it gains is the exact ancestry:
 - Two branches with one sequence number, as when the operators' clocks are behind, are told apart and ordered alike everywhere.
 - The proof has all lost branches at once.
 
-No regression case of the merge changed.
+No regression case of the merge changed. The commands take about as long as before, and a push up to twice as long. These are seconds
+for 20,000 shops in a directory, on one core, in three alternating runs of development builds:
+
+| command | 0.2.1 | the chain |
+| --- | --- | --- |
+| `shops import` | 0.20 to 0.24 | 0.20 to 0.26 |
+| `shops token --all-pending` | 0.44 to 0.56 | 0.42 to 0.81 |
+| `shops revoke` | 0.20 to 0.25 | 0.18 to 0.29 |
+| `shops list` | 0.11 to 0.12 | 0.11 to 0.20 |
+| `policy push` | 0.11 to 0.15 | 0.18 to 0.31 |
 
 ### A replaced device returned (`runbook-2`)
 

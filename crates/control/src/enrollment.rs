@@ -46,8 +46,7 @@ pub struct Enrollment {
     pub hubs: Vec<HubEntry>,
     /// The prefixes of the services that the shop may use.
     pub service_prefixes: Vec<ipnet::IpNet>,
-    /// Prefixes that cover the LANs of all shops. A hub of release 0.1.0 sends none.
-    #[serde(default)]
+    /// Prefixes that cover the LANs of all shops.
     pub shop_ranges: Vec<ipnet::IpNet>,
 }
 

@@ -52,6 +52,7 @@ for name in "hub-2", "connector-1", "shop-1":
     start_on_host(name)
 start_process("host", BINARY, "shop", "--config", "d/device/config.toml")
 is_suspended = shop["state"] == "disputed" and wait_until(list_served_devices, 6) is None
+is_suspended &= "denied:" in run_on_host("explain --shop shop-1 --to 127.0.0.1:8080")[1]
 
 run_setup(f"shops resolve shop-1 {'--reject' if IS_CONTROL else '--accept'}")
 wait_until(list_served_devices, 60)

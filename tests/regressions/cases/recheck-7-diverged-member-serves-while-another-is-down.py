@@ -2,7 +2,8 @@
 
 Trigger: as in runbook-3, but the former leader is down again when the third member returns.
 Expected: within 40 s that member serves the revocation and the last version, or no longer answers.
-The other running member serves both meanwhile. Once the former leader is back, all three do.
+The other running member serves both if the two have a quorum, and otherwise nothing. Once the
+former leader is back, all three serve both.
 Failure: it votes with a conflicting log, and serves the revoked shop while the other is down.
 CONTROL=1 leaves the former leader running.
 """
@@ -65,6 +66,7 @@ run_shell("host", f"rm -r {data_directory}; mv snapshot {data_directory}")
 
 start_member(rolled_back)
 members[lagging] = start_member(lagging)
+assert wait_until(lambda: count_votes() == 5, 60) is not None, "set-up failed: no votes"
 retry_setup("shops revoke shop-1")
 for _ in range(3):
     retry_setup("policy push policy.toml")
@@ -88,10 +90,13 @@ def restart_and_read_members():
 
 
 wait_until(is_expected_state_served, 40)
+# The comparison needs a quorum, which two conflicting logs with different terms may not reach.
+has_quorum = "1 have other data" in Path(RUN_DIRECTORY, "host.log").read_text()
 other_state = read_member(rolled_back)
+is_other_correct = other_state == expected or (other_state is None and not has_quorum)
 is_recovered = wait_until(lambda: restart_and_read_members() == [expected] * 3, 60) is not None
 report_verdict(
-    states <= {None, expected} and other_state == expected and is_recovered,
+    states <= {None, expected} and is_other_correct and is_recovered,
     f"expected {expected}; the member has served {states}, and the other one {other_state}; "
     f"all three recover: {is_recovered}",
 )

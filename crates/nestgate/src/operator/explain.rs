@@ -59,7 +59,7 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         Some(path) => (path.display().to_string(), read_policy_file(path)?.1),
         None => operator.read_policy().map(|it| (format!("version {}", it.version()), it))?,
     };
-    let inventory = operator.store.read_inventory()?;
+    let inventory = operator.store.read_inventory()?.suspend_disputed_shops();
     let source = arguments.from.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
     let is_portless = source.port() == 0 && arguments.to.port() == 0;
     ensure!(has_ports || is_portless, "{} has no ports", arguments.protocol);
