@@ -6,6 +6,7 @@
 //! constants. Rates are bytes per second, and delays are seconds.
 
 mod onset_filter;
+mod policer;
 mod queue_filter;
 mod saturation_backoff;
 mod sender_rates;
@@ -17,6 +18,7 @@ use nestgate_tunnel::{Path, SATURATION_NOTICE_INTERVAL};
 use nestgate_wire::{Class, DropCause, PacketCounts, PathSignal, RateLimits, Timestamp};
 
 use self::onset_filter::OnsetFilter;
+use self::policer::PolicerDetector;
 use self::queue_filter::QueueFilter;
 use self::saturation_backoff::SaturationBackoff;
 use self::sender_rates::SenderRates;
@@ -44,6 +46,8 @@ const DROP_DELAY: f64 = MAX_TARGET_DELAY;
 /// They do so only beside a delay of this much above the jitter, and above this fraction of an interval.
 const MIN_OVERFLOW_DELAY: f64 = 0.00025;
 const MAX_RANDOM_LOSS: f64 = 0.01;
+/// A policer drops voice like bulk and shows no queue, so its losses count this many times.
+const POLICER_LOSS_WEIGHT: f64 = 8.0;
 /// The fraction of a worker's input wait that counts as delay. Voice does not wait there, so that
 /// queue may be twice as long, which keeps the worker busy while the limits swing.
 const WORKER_WEIGHT: f64 = 0.5;
@@ -197,6 +201,7 @@ pub(crate) struct LegLimiter {
     /// The packets in this interval's reports, and those of them that a full buffer has lost.
     reported_count: u32,
     overflow_count: u32,
+    policer: PolicerDetector,
     congested_count: u32,
     idle_count: u32,
     /// The moving averages of the own, the leg's and the far worker's delay.
@@ -246,7 +251,10 @@ impl LegLimiter {
         self.queue_filter.record_signal(signal);
         let PacketCounts { sent, lost } = signal.sample_packets;
         self.reported_count += u32::from(sent);
-        if f64::from(signal.peak_queue_delay - signal.jitter) > MIN_OVERFLOW_DELAY {
+        self.policer.record_packets(signal.sample_packets);
+        if self.policer.is_loss_congestion()
+            || f64::from(signal.peak_queue_delay - signal.jitter) > MIN_OVERFLOW_DELAY
+        {
             self.overflow_count += u32::from(lost);
         }
     }
@@ -324,6 +332,12 @@ impl LegLimiter {
         if path.is_suspect() {
             self.min_path_delay = Some(0.0);
         }
+        if self.policer.end_interval(sample.interval, self.video.rate + self.bulk.rate) {
+            tracing::warn!(
+                peer = %path.get_address().remote,
+                "a policer drops the excess packets of a leg; limiting bulk and video"
+            );
+        }
         self.end_interval(now, sample);
     }
 
@@ -336,7 +350,10 @@ impl LegLimiter {
         let idle_delay = self.queue_filter.get_queue_delay().min(max_idle_delay);
         let leg_delay = self.min_path_delay.take().unwrap_or(idle_delay);
         // A video limit can itself keep the rate this low, while the leg's queue drains.
-        if sample.rate < MIN_LEG_CAPACITY && self.video_recurrence_count == 0 {
+        if sample.rate < MIN_LEG_CAPACITY
+            && self.video_recurrence_count == 0
+            && !self.policer.is_policed()
+        {
             self.baseline_delay = leg_delay;
             self.overflow_count = 0;
         }
@@ -394,6 +411,9 @@ impl LegLimiter {
     fn take_overflow_fraction(&mut self) -> f64 {
         let fraction = f64::from(std::mem::take(&mut self.overflow_count))
             / f64::from(std::mem::take(&mut self.reported_count).max(1));
+        if self.policer.is_loss_congestion() {
+            return (POLICER_LOSS_WEIGHT * fraction).min(1.0);
+        }
         if fraction > MAX_RANDOM_LOSS { fraction.min(1.0) } else { 0.0 }
     }
 
@@ -415,7 +435,7 @@ impl LegLimiter {
                 .clamp(MIN_TARGET_DELAY, MAX_TARGET_DELAY)
         });
         let idle_delay = (target - IDLE_MARGIN).max(IDLE_DELAY);
-        let is_idle = delay < idle_delay && overflow_fraction == 0.0;
+        let is_idle = delay < idle_delay && overflow_fraction == 0.0 && !self.policer.is_policed();
         self.idle_count = if is_idle { self.idle_count.saturating_add(1) } else { 0 };
 
         let total_rate = self.video.rate + self.bulk.rate;
@@ -433,7 +453,8 @@ impl LegLimiter {
         };
         let can_shed = class.limit.is_some_and(|limit| limit > min_rate);
         // Dropping empties the queue every few intervals, which must not postpone the limit.
-        let is_congested = delay > target || (dropped_time > 0.0 && class.limit.is_none());
+        let is_congested = delay > target
+            || (dropped_time > 0.0 && (class.limit.is_none() || self.policer.is_loss_congestion()));
         self.congested_count = if is_congested && !can_shed { self.congested_count + 1 } else { 0 };
         let Some(limit) = &mut class.limit else {
             if self.congested_count >= BULK_ONSET_COUNT {
@@ -633,6 +654,51 @@ mod tests {
                 model.run_intervals(1, [0.0, 0.5]);
             }
             assert_eq!(model.limiter.get_limits().is_some(), expected, "{signal:?}");
+        }
+    }
+
+    /// Offers the capacity in bulk for 40 s. `get_loss` takes the load. Returns the mean load and loss
+    /// of the last 15 s, the least load, and how often a policer was confirmed.
+    fn run_lossy_leg(get_loss: impl Fn(f64) -> f64) -> ([f64; 3], usize) {
+        let (mut model, mut results, mut confirmation_count) =
+            (Model::default(), [0.0, 0.0, 1.0], 0);
+        for index in 0..2000 {
+            let load = model.run_intervals(1, [0.0, 0.99])[1];
+            let [sent, lost] =
+                [1.0, get_loss(load)].map(|share| (share * load * 1500.0).round() as u16);
+            let limiter = &mut model.limiter;
+            limiter.record_signal(&PathSignal {
+                sample_packets: PacketCounts { sent, lost },
+                ..PathSignal::default()
+            });
+            confirmation_count += usize::from(
+                limiter.policer.end_interval(UPDATE_INTERVAL.as_secs_f64(), limiter.bulk.rate),
+            );
+            let weight = f64::from(index >= 1250) / 750.0;
+            results = [
+                results[0] + weight * load,
+                results[1] + weight * get_loss(load),
+                load.min(results[2]),
+            ];
+        }
+        (results, confirmation_count)
+    }
+
+    #[test]
+    fn policer_limits_bulk_and_random_loss_does_so_only_briefly() {
+        for rate in [0.05, 0.25, 0.5, 0.9] {
+            let ([load, loss, _], count) = run_lossy_leg(|load| (1.0 - rate / load).max(0.0));
+            assert!(
+                load > 0.8 * rate && loss < 0.01 && count == 1,
+                "rate {rate}: {load}, {loss}, {count}"
+            );
+        }
+        for loss in [0.01, 0.03, 0.3] {
+            let ([load, _, min_load], count) = run_lossy_leg(|_| loss);
+            assert!(
+                load > 0.98 && min_load > 0.03 && count == 0,
+                "loss {loss}: {load}, {min_load}, {count}"
+            );
         }
     }
 

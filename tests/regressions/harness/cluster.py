@@ -323,8 +323,8 @@ def find_preferred_connector(shop):
     return min(metrics, key=metrics.get)
 
 
-def start_transfers():
-    """Starts an endless bulk upload and download for each shop.
+def start_transfers(write_interval_s=0):
+    """Starts an endless bulk upload and download for each shop, in writes of 64 KiB.
 
     Returns a counter of the bytes that have arrived, by shop and by "up" or "down".
     """
@@ -332,6 +332,7 @@ def start_transfers():
     def write_forever(connection):
         while True:
             connection.sendall(bytes(1 << 16))
+            time.sleep(write_interval_s)
 
     def read_forever(connection, key):
         while data := connection.recv(1 << 18):
