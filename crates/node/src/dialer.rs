@@ -184,13 +184,16 @@ impl Dialer {
         now < self.working_at
     }
 
-    /// Tries the new source port of `socket` at once, if traffic waits for this hub.
+    /// Tries the new source port of `socket` at once, if traffic waits for this hub. A hub that
+    /// answers must learn it too, or its packets to the previous port would count as the link's loss.
     pub(crate) fn handle_new_port(&mut self, now: Timestamp, socket: usize) {
         self.record_port_change(now, socket);
-        if self.is_urgent {
+        let is_urgent = self.is_urgent;
+        if is_urgent {
             self.retry_at = self.retry_at.min(now);
-            self.get_path_mut(socket).into_iter().for_each(Path::send_ping);
         }
+        let path = self.get_path_mut(socket).filter(|path| is_urgent || path.is_up());
+        path.into_iter().for_each(Path::send_ping);
     }
 
     /// Whether `packet` carries one of this dialer's key indexes.

@@ -83,7 +83,7 @@ struct PathConditions {
 }
 
 impl TransportSelector {
-    /// `progress_at` is when the hub last confirmed a packet.
+    /// `progress_at` is when the hub last confirmed a packet, if it has stopped doing so.
     fn record_port_change(
         &mut self,
         now: Timestamp,
@@ -215,8 +215,9 @@ impl Dialer {
 
     pub(super) fn record_port_change(&mut self, now: Timestamp, socket: usize) {
         let path = self.get_path(socket);
-        let (progress_at, base_rtt) =
-            (path.and_then(Path::get_progress_time), path.map(Path::get_base_rtt));
+        // The port also changes for the sake of another hub, which says nothing about UDP.
+        let progress_at = path.filter(|path| path.is_suspect()).and_then(Path::get_progress_time);
+        let base_rtt = path.map(Path::get_base_rtt);
         let selector = &mut self.tcp_fallback.selectors[socket];
         selector.record_port_change(now, progress_at, base_rtt.unwrap_or_default());
     }

@@ -17,7 +17,7 @@ pub(super) struct Rebinding {
 
 impl Shop {
     /// Changes the port of each uplink on which a hub is silent, and no hub that answers reaches every
-    /// connector.
+    /// connector that the shop needs.
     pub(super) fn update_source_ports(&mut self, now: Timestamp) {
         for uplink in 0..self.identity.metered_sockets.len() {
             self.ping_stale_standbys(uplink);
@@ -30,7 +30,8 @@ impl Shop {
                     || path.is_some_and(|path| !path.is_suspect() || (is_active && path.is_up()))
             };
             let reaches_connectors = |link: &HubLink| {
-                let mut peers = self.sessions.peers.iter();
+                let mut peers =
+                    self.sessions.peers.iter().filter(|(_, it)| self.is_session_needed(now, it));
                 link.answer.is_none() || peers.all(|(_, peer)| link.can_reach(peer.id))
             };
             let links = self.hubs.links.iter();
