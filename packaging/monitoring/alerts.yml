@@ -2,8 +2,59 @@
 groups:
   - name: nestgate
     rules:
+      # One cause raises one alert. A service without connectors covers those and their sites, a
+      # site covers its gateways, and each covers the alerts of the shops that follow from it.
+      - record: nestgate:connector_up:max
+        expr: max by (service, connector, site) (nestgate_service_connector_up)
+      - record: nestgate:service_down
+        expr: max by (service) (nestgate:connector_up:max) == 0
+      # A gateway that does not answer keeps its name and its site.
+      - record: nestgate:gateway_up
+        expr: >-
+          up{job="nestgate"} * on (instance) group_left (gateway, role, site) topk by (instance) (1,
+            nestgate_gateway or on (instance) last_over_time(nestgate:gateway_up[1h]) * 0 + 1)
+      - record: nestgate:site_down
+        expr: >-
+          max by (site) (nestgate:gateway_up{role="hub"} or nestgate:connector_up:max{site!=""}) == 0
+            and on (site) count by (site) (nestgate:gateway_up{role="hub"}
+              or max by (connector, site) (nestgate:connector_up:max)) > 1
+      - alert: NestgateServiceDown
+        expr: nestgate:service_down
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            The service {{ $labels.service }} is down. No hub reaches its connectors:
+            {{- range printf "nestgate:connector_up:max{service=%q}" $labels.service | query }}
+            {{ .Labels.connector }}{{ with .Labels.site }} ({{ . }}){{ end }}{{ end }}.
+      - alert: NestgateSiteDown
+        expr: >-
+          nestgate:site_down
+            unless on (site) (nestgate:connector_up:max and on (service) nestgate:service_down)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            No gateway of the site {{ $labels.site }} answers.
+            {{- range printf "max by (service) (nestgate:connector_up:max{site=%q})" $labels.site | query }}
+            The service {{ .Labels.service }} runs on other sites.{{ end }}
+      - alert: NestgateConnectorDown
+        expr: >-
+          max by (connector, site) (nestgate:connector_up:max) == 0 unless on (site) nestgate:site_down
+            unless on (connector) (nestgate:connector_up:max and on (service) nestgate:service_down)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: >-
+            No hub reaches {{ $labels.connector }}.
+            {{- range printf "nestgate:connector_up:max{connector=%q}" $labels.connector | query }}
+            The service {{ .Labels.service }} runs on other connectors.{{ end }}
       - alert: NestgateGatewayDown
-        expr: up{job="nestgate"} == 0
+        expr: >-
+          up{job="nestgate"} == 0
+            unless on (instance) (nestgate:gateway_up and on (site) nestgate:site_down)
+            unless on (instance) (nestgate:gateway_up
+              and on (gateway) label_replace(nestgate:connector_up:max == 0, "gateway", "$1", "connector", "(.*)"))
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -46,7 +97,9 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the shops' {{ $labels.kind }} uplinks are down."
       - alert: NestgateHubWithoutConnector
-        expr: nestgate_workers{role="hub"} unless on (instance) nestgate_paths{peer_role="connector", state="up"}
+        expr: >-
+          nestgate_workers{role="hub"} unless on (instance) nestgate_paths{peer_role="connector", state="up"}
+            unless on () max(nestgate:connector_up:max) == 0
         for: 1m
         labels: { severity: critical }
         annotations:
@@ -73,12 +126,21 @@ groups:
         expr: >-
           min by (shop) (nestgate_shop_health unless (nestgate_shop_silence_seconds
             > on (shop) group_left () min by (shop) (nestgate_shop_silence_seconds))) == 2
+            unless on (shop) (nestgate_shop_missing_service and on (service) nestgate:service_down
+              unless on (shop) nestgate_shop_fault{fault=~"key_conflict|no_policy|host_error"})
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "The payments or calls of {{ $labels.shop }} fail. `nestgate status --fleet` has the cause."
+          summary: >-
+            {{ $labels.shop }} is failing:
+            {{- range printf "max by (fault) (nestgate_shop_fault{shop=%q})" $labels.shop | query | sortByLabel "fault" }}
+            {{ .Labels.fault }}{{ end }}.
+      # A shop that reaches its standby may be active on a hub that does not answer scrapes.
       - alert: NestgateShopOffline
-        expr: max by (shop, group) (nestgate_shop_enrolled) unless on (shop) nestgate_shop_health < 3
+        expr: >-
+          max by (shop, group) (nestgate_shop_enrolled) unless on (shop) nestgate_shop_health < 3
+            unless on (shop) nestgate_shop_never_connected
+            unless on (shop) (nestgate_shop_standby and on () nestgate:gateway_up{role="hub"} == 0)
         for: 2m
         labels: { severity: critical }
         annotations:

@@ -25,12 +25,15 @@ pub struct ShopHealth {
     pub policy_version: Option<PolicyVersion>,
     /// The share of the recent voice datagrams that was not delivered, in the worse direction.
     pub voice_loss_pct: f64,
-    /// The same in each direction; `None` from a hub of an earlier release.
-    pub voice_loss: Option<DirectedLoss>,
+    /// The same in each direction.
+    pub voice_loss: DirectedLoss,
     /// The shop's uplinks, in the order of its configuration.
     pub uplinks: Vec<UplinkHealth>,
-    /// The time since the shop's last packet; `None` from a hub of an earlier release.
-    pub silence_ms: Option<u64>,
+    /// The time since the shop's last packet.
+    pub silence_ms: u64,
+    /// While the shop lacks a connector: its services of which the hub reaches none either.
+    #[serde(default)]
+    pub missing_services: Vec<String>,
 }
 
 impl ShopHealth {
@@ -38,6 +41,19 @@ impl ShopHealth {
     pub fn get_level(&self) -> HealthLevel {
         self.faults.first().map_or(HealthLevel::Healthy, |fault| fault.get_level())
     }
+}
+
+/// One connector of one service, as a hub's worker sees it.
+#[derive(Clone, Debug)]
+pub struct ServiceConnector {
+    /// The service's name.
+    pub service: String,
+    /// The connector's name.
+    pub connector: String,
+    /// The connector's site.
+    pub site: Option<String>,
+    /// Whether any of its workers answers.
+    pub is_up: bool,
 }
 
 /// A recent loss in each direction.
@@ -85,8 +101,8 @@ pub struct UplinkHealth {
     pub rtt_ms: f64,
     /// The recent packet loss of the worse direction.
     pub loss_pct: f64,
-    /// The same in each direction; `None` from a hub of an earlier release.
-    pub loss: Option<DirectedLoss>,
+    /// The same in each direction.
+    pub loss: DirectedLoss,
     /// The classes that its monthly budget keeps off it.
     #[serde(default)]
     pub shed_classes: Vec<Class>,
@@ -121,9 +137,9 @@ pub struct TrafficReport {
     pub voice_datagram_count: u64,
     /// The recent ones. The shop keeps this count, so that it survives a change of hub.
     pub recent_voice: LossCounts,
-    /// The packets from the active hub on each uplink.
+    /// Unused. It keeps the later fields at their released positions.
     pub downlinks: [LossCounts; MAX_PATHS],
-    /// Whether it sends its events to a hub that accepts them, which then derives none itself.
+    /// Always set. A hub of 0.2.1 would otherwise derive the shop's events a second time.
     #[serde(default)]
     pub sends_events: bool,
     /// By index. A hub moves them to [`UplinkHealth::usage`].
@@ -132,7 +148,7 @@ pub struct TrafficReport {
     /// Why it does not use the uplinks that the policy gives it.
     #[serde(default)]
     pub uplink_problem: Option<String>,
-    /// The recent part of `downlinks`, which survives a change of hub. Earlier releases lack it.
+    /// The recent packets from the active hub on each uplink. They survive a change of hub.
     #[serde(default)]
     pub recent_downlinks: Option<[LossCounts; MAX_PATHS]>,
     /// The uplinks that have been down for 2 s. A hub probes an idle metered one only rarely.
@@ -248,7 +264,7 @@ pub struct HostProblem {
 pub enum HealthLevel {
     /// Nothing is wrong.
     Healthy,
-    /// Its traffic passes, with loss or without a spare uplink.
+    /// Its payments and calls pass, with loss, or without a spare uplink or one of its services.
     Degraded,
     /// It reaches a hub, but its payments or calls do not pass.
     Failing,
@@ -290,6 +306,8 @@ pub enum Fault {
     PaymentsFail,
     #[error("calls fail")]
     CallsFail,
+    #[error("a service is down")]
+    ServiceDown,
     #[error("a payment failed")]
     PaymentFailed,
     #[error("calls lose datagrams")]
@@ -310,6 +328,16 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// The message, with the `missing_services` of [`ShopHealth`] if they are the cause.
+    pub fn describe_with_services(self, missing_services: &[String]) -> String {
+        match self {
+            Self::NoConnector | Self::ServiceDown if !missing_services.is_empty() => {
+                format!("{self} ({})", missing_services.join(", "))
+            }
+            _ => self.to_string(),
+        }
+    }
+
     /// How much the fault matters.
     pub fn get_level(self) -> HealthLevel {
         match self {

@@ -327,6 +327,7 @@ impl Hub {
         for index in self.connectors.table.list_indexes() {
             self.update_connector_state(now, index);
         }
+        self.update_missing_services(now);
         let mut has_active_shops = false;
         for index in self.shops.list_indexes() {
             self.shops.peers[index].key_conflict_at.take_if(|at| now - *at > KEY_CONFLICT_DURATION);

@@ -119,7 +119,7 @@ impl PaymentMonitor {
     /// `now` may be earlier than the latest [`update_report`](Self::update_report), whose time then applies.
     pub(crate) fn record_event(&mut self, now: Timestamp, key: PaymentKey, event: PaymentEvent) {
         let now = now.max(self.updated_at);
-        // A stream without an opening is from an earlier release, or its entry has been evicted.
+        // A stream without an opening has had its entry evicted.
         let answer_count = matches!((key.0, event), (Transport::Tcp, PaymentEvent::Sent(_))).into();
         let mut unknown = Connection { answer_count, ..Connection::default() };
         let connection = if self.connections.len() < MAX_CONNECTIONS {

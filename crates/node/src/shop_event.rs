@@ -197,7 +197,7 @@ impl EventQueue {
             return;
         }
         if self.events.len() == MAX_PENDING_EVENTS {
-            self.pop_event(now);
+            self.handle_receipt(self.first_number + 1);
         }
         self.events.push_back((now, event));
     }
@@ -206,16 +206,11 @@ impl EventQueue {
         self.events.is_empty()
     }
 
-    /// Removes the oldest event, and returns it with its age.
-    pub(crate) fn pop_event(&mut self, now: Timestamp) -> Option<(Duration, ShopEvent)> {
-        let (time, event) = self.events.pop_front()?;
-        self.first_number += 1;
-        Some((now - time, event))
-    }
-
     /// Removes the events before `next_number`.
-    pub(crate) fn handle_receipt(&mut self, now: Timestamp, next_number: u64) {
-        while self.first_number < next_number && self.pop_event(now).is_some() {}
+    pub(crate) fn handle_receipt(&mut self, next_number: u64) {
+        while self.first_number < next_number && self.events.pop_front().is_some() {
+            self.first_number += 1;
+        }
     }
 
     pub(crate) fn build_batch(&self, now: Timestamp) -> Option<EventBatch> {
@@ -272,7 +267,7 @@ fn each_event_is_logged_once_despite_repeats_limits_and_overflow() {
         // The receipt of the first copy is lost.
         logged_count += batch.log_events("shop", &mut next_number, 50);
         logged_count += batch.log_events("shop", &mut next_number, 50);
-        queue.handle_receipt(now, next_number);
+        queue.handle_receipt(next_number);
     }
     assert_eq!(logged_count, MAX_PENDING_EVENTS);
 }

@@ -4,6 +4,7 @@
 //! sends `handover` to [replace](crate::handover) this one.
 
 mod address;
+mod connected_shops;
 pub mod http;
 mod metrics;
 mod remote;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tracing::debug;
 
 use self::address::{bind_listener, check_peer, connect_stream};
+pub(crate) use self::connected_shops::ConnectedShops;
 pub use self::http::read_token;
 pub(crate) use self::remote::start_http_server;
 pub use self::remote::{fetch_remote_snapshot, fetch_shop_history, relay_diagnostic};
@@ -98,7 +100,6 @@ pub fn request_upgrade(socket_path: &Path) -> anyhow::Result<String> {
     stream.set_read_timeout(Some(UPGRADE_TIMEOUT))?;
     let mut answer = String::new();
     BufReader::new(stream).read_line(&mut answer).context("the gateway did not answer")?;
-    ensure!(!answer.starts_with("expected"), "the running release has no `upgrade`; restart it");
     ensure!(answer.starts_with(UPGRADE_CONFIRMATION), "the upgrade failed: {}", answer.trim());
     Ok(answer.trim().to_owned())
 }
@@ -229,6 +230,8 @@ pub(crate) struct SnapshotSource {
     pub(crate) breakout: crate::breakout::BreakoutService,
     pub(crate) health: Health,
     pub(crate) log: EventLog,
+    /// Present in a hub.
+    pub(crate) connected_shops: Option<ConnectedShops>,
 }
 
 impl WorkerHandle {

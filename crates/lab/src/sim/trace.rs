@@ -107,10 +107,8 @@ impl StatusTrace {
                         realtime_capable: path.map(|path| path.realtime_capable),
                         pinned_classes: pinned.collect::<Vec<_>>().join("+"),
                         health_rtt_ms: uplink_health.map(|uplink| round(uplink.rtt_ms)),
-                        health_loss_pct: uplink_health.and_then(|it| it.loss).map(get_loss_pct),
-                        health_voice_loss_pct: health
-                            .and_then(|it| it.voice_loss)
-                            .map(get_loss_pct),
+                        health_loss_pct: uplink_health.map(|it| it.loss).map(get_loss_pct),
+                        health_voice_loss_pct: health.map(|it| it.voice_loss).map(get_loss_pct),
                         health_bytes: uplink_health.map(|uplink| uplink.byte_count),
                         health_failed_payments: health
                             .and_then(|it| Some(it.report.as_ref()?.failed_payment_count)),

@@ -48,17 +48,13 @@ impl ShopStatus<'_> {
                 format!("{fault} ({})", problem.subject)
             }
             (Fault::UplinksRetained, _, Some(cause)) => cause.clone(),
-            _ => fault.to_string(),
+            _ => fault.describe_with_services(&health.missing_services),
         };
         join_items(health.faults.iter().map(describe_fault), "; ")
     }
 
-    /// A hub of an earlier release knows only the loss from the shop.
     pub(super) fn describe_voice_loss(&self) -> String {
-        format_option(self.health.map(|health| match health.voice_loss {
-            Some(loss) => loss.to_string(),
-            None => format!("{:.1}/-", health.voice_loss_pct),
-        }))
+        format_option(self.health.map(|health| health.voice_loss))
     }
 
     pub(super) fn is_in_group(&self, name: &str) -> bool {
@@ -118,8 +114,9 @@ pub(crate) fn list_shops(sample: &Sample) -> Vec<ShopStatus<'_>> {
             if shop.health.is_none() && is_reachable {
                 shop.level = shop.level.map(|_| HealthLevel::Failing);
             }
+            // A hub that the shop has left without notice still lists it.
             if let Some(health) = &tunnel.health
-                && shop.health.is_none_or(|known| is_more_recent(health, known))
+                && shop.health.is_none_or(|known| health.silence_ms < known.silence_ms)
             {
                 (shop.level, shop.hub) = (Some(health.get_level()), Some(worker.name.as_str()));
                 shop.health = Some(health);
@@ -136,15 +133,6 @@ pub(crate) fn list_shops(sample: &Sample) -> Vec<ShopStatus<'_>> {
     let mut shops: Vec<_> = shops.into_values().collect();
     shops.sort_by_cached_key(|shop| Reverse(shop.compute_rank()));
     shops
-}
-
-/// Compares two hubs' entries of one shop. The hub that it has left without notice still lists it,
-/// at first with its last health and then as offline. Without both times, the better level counts.
-fn is_more_recent(health: &ShopHealth, other: &ShopHealth) -> bool {
-    match health.silence_ms.zip(other.silence_ms) {
-        Some((silence_ms, other_silence_ms)) => silence_ms < other_silence_ms,
-        None => health.get_level() < other.get_level(),
-    }
 }
 
 /// Like [`list_shops`], for the shops in `groups`.

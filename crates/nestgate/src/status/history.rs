@@ -68,7 +68,7 @@ pub(super) fn print_history(arguments: &HistoryArguments) -> anyhow::Result<Exit
     let (sampler, shop);
     if arguments.remote.is_empty() {
         sampler = Sampler::for_fleet(&config, None)?;
-        shop = &sampler.fleet.find_shop(&arguments.shop)?.name;
+        shop = &sampler.fleet.find_inventory_shop(&arguments.shop)?.name;
     } else {
         let targets = arguments.remote.iter().cloned().map(Target::Remote).collect();
         let token = config.metrics_token_file.as_deref().map(read_token).transpose()?;
@@ -81,6 +81,7 @@ pub(super) fn print_history(arguments: &HistoryArguments) -> anyhow::Result<Exit
     match arguments.json {
         true => print_line(serde_json::to_string(&events)?)?,
         false => {
+            let events = combine_moves(events);
             print_line(format_table("TIME (UTC)|HUB|EVENT|DETAILS", events.iter().map(build_row)))?
         }
     }
@@ -189,6 +190,34 @@ fn merge_events(mut events: Vec<MergedEvent>) -> Vec<MergedEvent> {
     merged
 }
 
+/// A shop logs a move for each class and connector. This combines those that follow each other between
+/// the same uplinks into the first, which then lists all their classes and connectors.
+pub(super) fn combine_moves(events: Vec<MergedEvent>) -> Vec<MergedEvent> {
+    let mut combined: Vec<MergedEvent> = Vec::new();
+    for next in events {
+        let HistoryEvent { unix_ms, message, fields } = &next.event;
+        let recent = combined.iter_mut().rev().map(|it| &mut it.event);
+        let mut recent = recent.take_while(|it| unix_ms - it.unix_ms <= MAX_REPEAT_OFFSET_MS);
+        let first = recent.find(|it| message == "traffic moved" && it.message == *message);
+        let first = first.filter(|it| {
+            ["from", "to"].iter().all(|&name| it.fields.get(name) == fields.get(name))
+        });
+        let Some(first) = first else {
+            combined.push(next);
+            continue;
+        };
+        for name in ["class", "connector"] {
+            if let (Some(Value::String(list)), Some(Value::String(item))) =
+                (first.fields.get_mut(name), fields.get(name))
+                && list.split(',').all(|known| known != item)
+            {
+                *list = format!("{list},{item}");
+            }
+        }
+    }
+    combined
+}
+
 /// Strings with spaces or control characters are quoted and escaped, since shops write some of them.
 pub(super) fn format_fields(event: &HistoryEvent) -> String {
     let fields = event.fields.iter().filter(|(_, value)| value.as_str() != Some(""));
@@ -268,6 +297,27 @@ mod tests {
             mark_unconfirmed_outages(&mut events);
             assert_eq!(events[0].event.fields["health"], expected, "next = {next}");
         }
+    }
+
+    #[test]
+    fn one_change_of_uplink_is_one_line() {
+        let mut events = Vec::new();
+        for (unix_ms, from, to) in
+            [(0, "fiber", "lte"), (144, "lte", "fiber"), (900, "fiber", "lte")]
+        {
+            for (connector, class) in
+                [("a", "payment"), ("a", "voice"), ("b", "payment"), ("b", "voice")]
+            {
+                let fields = serde_json::json!({ "class": class, "connector": connector, "from": from, "to": to });
+                let fields = serde_json::from_value(fields).unwrap();
+                let event = HistoryEvent { unix_ms, message: "traffic moved".into(), fields };
+                events.push(MergedEvent { hub: "hub".into(), event });
+            }
+        }
+        let lines: Vec<_> =
+            combine_moves(events).iter().map(|it| format_fields(&it.event)).collect();
+        let expected = ["from=fiber to=lte", "from=lte to=fiber", "from=fiber to=lte"];
+        assert_eq!(lines, expected.map(|it| format!("class=payment,voice connector=a,b {it}")));
     }
 
     #[test]

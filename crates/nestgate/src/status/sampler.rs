@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use nestgate_control::config::OperatorConfig;
-use nestgate_control::store::{Acknowledgements, Store};
+use nestgate_control::store::{Acknowledgements, InventoryShop, Store};
 use nestgate_policy::{
     DEFAULT_METRICS_PORT, HubAddress, HubEntry, Roster, ShopRecord, is_same_name, normalize_name,
 };
@@ -32,11 +32,21 @@ pub(crate) struct Fleet {
     pub(crate) hubs: Vec<HubEntry>,
     /// The enrolled shops.
     pub(crate) roster: Roster,
+    /// All shops, also those that are revoked or wait for a new device.
+    pub(crate) inventory: Vec<InventoryShop>,
     /// A shop without an entry has never received a policy.
     pub(crate) acknowledgements: Acknowledgements,
 }
 
 impl Fleet {
+    /// A shop's history outlasts its device.
+    pub(crate) fn find_inventory_shop(&self, name: &str) -> anyhow::Result<&InventoryShop> {
+        let shop = self.inventory.iter().find(|shop| is_same_name(&shop.name, name));
+        shop.with_context(|| {
+            format!("no enrolled shop is named {name:?}, and no revoked or pending one")
+        })
+    }
+
     pub(crate) fn find_shop(&self, name: &str) -> anyhow::Result<&ShopRecord> {
         let shop = self.roster.iter().find(|shop| is_same_name(&shop.name, name));
         shop.with_context(|| format!("no enrolled shop is named {name:?}"))
@@ -90,7 +100,8 @@ impl Sampler {
             let port = port.or(hub.metrics_port).unwrap_or(DEFAULT_METRICS_PORT);
             Some(Target::Remote(hub.get_connector_addresses().first()?.with_port(port)))
         });
-        let roster = store.read_inventory()?.build_roster()?;
+        let inventory = store.read_inventory()?;
+        let roster = inventory.build_roster()?;
         Ok(Self {
             targets: targets.collect(),
             token: operator.metrics_token_file.as_deref().map(read_token).transpose()?,
@@ -98,6 +109,7 @@ impl Sampler {
                 hubs: policy.hubs().to_vec(),
                 acknowledgements: store.read_acknowledgements(&roster)?,
                 roster,
+                inventory: inventory.shops,
             }),
         })
     }

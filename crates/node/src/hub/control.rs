@@ -57,7 +57,6 @@ impl Hub {
                 shop.state.monitor.record_downstream_voice(connector, recent)
             }
             Message::Diagnostic(response) => self.diagnostics.handle_response(shop.key, response),
-            Message::Call(call) => shop.state.monitor.handle_call(&shop.name, &call),
             message => self.policy.handle_transfer(
                 now,
                 message,

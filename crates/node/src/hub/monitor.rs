@@ -2,19 +2,18 @@
 
 use std::sync::Arc;
 
-use nestgate_policy::Roster;
+use nestgate_policy::{ConnectorEntry, Roster};
 use nestgate_wire::{Class, GatewayId, MAX_PATHS, PolicyVersion, Timestamp};
 
 use super::peers::HubPeer;
 use super::{Hub, ShopState};
-use crate::call_quality::CallRecord;
 use crate::health::{REPORT_INTERVAL, RecentCounts};
 use crate::message::{MAX_WATCHED_CONNECTORS, Message};
 use crate::shop_event::EventBatch;
-use crate::uplink_log::{MIN_OUTAGE, START_DELAY, UplinkLog};
+use crate::uplink_log::{MIN_OUTAGE, START_DELAY};
 use crate::{
-    DirectedLoss, Fault, HealthLevel, LossCounts, ShopHealth, TrafficReport, UplinkHealth,
-    UplinkUsage,
+    DirectedLoss, Fault, HealthLevel, LossCounts, ServiceConnector, ShopHealth, TrafficReport,
+    UplinkHealth, UplinkUsage,
 };
 
 /// An uplink is lossy from this ratio. Radio links lose up to 1% in normal operation.
@@ -40,11 +39,15 @@ pub(super) struct ShopMonitor {
     report: Option<TrafficReport>,
     /// Since when its reports have lacked a connector. A connector's pause causes one such report.
     connector_lost_at: Option<Timestamp>,
-    /// Used only for a shop of an earlier release, which sends no events.
+    /// See [`ShopHealth::missing_services`], and whether those are all of the shop's services.
+    missing_services: Vec<String>,
+    lacks_all_services: bool,
+    /// When a service was last missing, and the consecutive payment failures of that outage.
+    service_missing_at: Option<Timestamp>,
+    outage_failure_count: u32,
     usage: Vec<UplinkUsage>,
-    uplink_log: UplinkLog,
-    /// For each uplink, the packets from the shop and, for one of an earlier release, those to it.
-    uplinks: [[RecentCounts; 2]; MAX_PATHS],
+    /// The packets from the shop on each uplink.
+    uplinks: [RecentCounts; MAX_PATHS],
     /// Each connector's recent voice toward the shop, and the update before that report.
     downstream_voice: Vec<(GatewayId, LossCounts, Timestamp)>,
     /// The latest version whose candidate stops traffic of the shop at a connector.
@@ -59,10 +62,35 @@ pub(super) struct ShopMonitor {
 }
 
 impl ShopMonitor {
-    pub(super) fn handle_call(&mut self, shop: &str, call: &CallRecord) {
-        if self.count_event_tokens() > 0 {
-            self.refill_count += UPDATES_PER_EVENT;
-            call.write_log_line(shop, "up", None);
+    /// The payments that have failed in a row. Those of a service's outage stop counting with its
+    /// end, because an idle shop makes no payment that would clear them.
+    fn count_payment_failures(&self) -> u32 {
+        let count = self.report.as_ref().map_or(0, |report| report.consecutive_payment_failures);
+        if self.missing_services.is_empty() {
+            count.saturating_sub(self.outage_failure_count)
+        } else {
+            count
+        }
+    }
+
+    fn has_lost_connector(&self, now: Timestamp) -> bool {
+        self.connector_lost_at.is_some_and(|at| now - at >= MIN_OUTAGE)
+    }
+
+    /// `services` are those of the shop, each with whether the hub reaches one of its connectors.
+    fn record_services(&mut self, now: Timestamp, services: &[(&str, bool)]) {
+        let missing = services.iter().filter(|(_, is_up)| !is_up);
+        self.missing_services = missing.map(|(name, _)| (*name).to_owned()).collect();
+        self.lacks_all_services = self.missing_services.len() == services.len();
+        if !self.missing_services.is_empty() {
+            self.service_missing_at = Some(now);
+        }
+        let count = self.report.as_ref().map_or(0, |report| report.consecutive_payment_failures);
+        // An unanswered payment counts after 10 s, and the report follows.
+        if self.service_missing_at.is_some_and(|at| now - at < 3 * REPORT_INTERVAL) {
+            self.outage_failure_count = count;
+        } else if count < self.outage_failure_count {
+            self.outage_failure_count = 0;
         }
     }
 
@@ -99,9 +127,8 @@ impl ShopMonitor {
     }
 
     fn get_uplink_counts(&self, index: usize) -> [LossCounts; 2] {
-        let [up, down] = self.uplinks[index].each_ref().map(RecentCounts::get_counts);
         let reported = self.report.as_ref().and_then(|report| report.recent_downlinks);
-        [up, reported.map_or(down, |counts| counts[index])]
+        [self.uplinks[index].get_counts(), reported.unwrap_or_default()[index]]
     }
 }
 
@@ -114,6 +141,54 @@ impl Hub {
     /// The hub's name.
     pub fn get_name(&self) -> &str {
         self.policy.get_name()
+    }
+
+    /// The hub's site, once it has a policy.
+    pub fn get_site(&self) -> Option<&str> {
+        let hubs = self.policy.get_policy()?.hubs();
+        hubs.iter().find(|hub| hub.name == self.get_name()).map(|hub| hub.site.as_str())
+    }
+
+    /// The connectors of each service of the policy in force.
+    pub fn list_service_connectors(&self) -> Vec<ServiceConnector> {
+        let Some(policy) = self.policy.get_policy() else { return Vec::new() };
+        let legs = self.connectors.table.peers.iter().map(|(_, leg)| leg);
+        let build_items = |entry: &ConnectorEntry| {
+            let id = entry.key.derive_id();
+            let is_up = legs.clone().any(|leg| leg.key.id == id && leg.state.state.is_reachable());
+            let services =
+                policy.services().iter().filter(|it| it.connectors.contains(&entry.name));
+            Vec::from_iter(services.map(|service| ServiceConnector {
+                service: service.name.clone(),
+                connector: entry.name.clone(),
+                site: entry.site.clone(),
+                is_up,
+            }))
+        };
+        policy.connectors().iter().flat_map(build_items).collect()
+    }
+
+    /// Finds out whether a service's outage explains why a shop lacks a connector. The shop's report
+    /// does not name the service.
+    pub(super) fn update_missing_services(&mut self, now: Timestamp) {
+        let (Some(policy), Some(roster)) = (self.policy.get_policy(), &self.policy.roster) else {
+            return;
+        };
+        let is_needed =
+            self.shops.peers.iter().any(|(_, it)| it.state.monitor.has_lost_connector(now));
+        let connectors = if is_needed { self.list_service_connectors() } else { Vec::new() };
+        let services = Vec::from_iter(policy.services().iter().map(|service| {
+            let is_up = connectors.iter().any(|it| it.is_up && it.service == service.name);
+            (service.name.as_str(), is_up)
+        }));
+        for (_, shop) in &mut self.shops.peers {
+            let monitor = &mut shop.state.monitor;
+            let record = monitor.has_lost_connector(now).then(|| roster.get(shop.key)).flatten();
+            let allowed = services.iter().enumerate().filter(|(index, _)| {
+                record.is_some_and(|record| policy.is_service_allowed(&record.group, *index))
+            });
+            monitor.record_services(now, &Vec::from_iter(allowed.map(|(_, service)| *service)));
+        }
     }
 
     pub(super) fn record_denying_version(&mut self, shop: GatewayId, version: PolicyVersion) {
@@ -166,10 +241,6 @@ impl HubPeer<GatewayId, ShopState> {
             *text = text.chars().filter(|it| !it.is_control()).take(MAX_SENTENCE_LENGTH).collect();
         }
         self.state.monitor.usage = std::mem::take(&mut report.uplinks);
-        // A count from within an outage lacks its packets, which the next count would show as lost.
-        for (index, _) in self.tunnel.iter_paths().filter(|(_, path)| path.is_up()) {
-            self.state.monitor.uplinks[index][1].record_totals(now, report.downlinks[index]);
-        }
         let lost_at = &mut self.state.monitor.connector_lost_at;
         *lost_at = (!report.has_connectors).then(|| lost_at.unwrap_or(now));
         self.state.monitor.report = Some(report);
@@ -190,21 +261,9 @@ impl HubPeer<GatewayId, ShopState> {
         monitor.updated_at = now;
         monitor.downstream_voice.retain(|(.., time)| now - *time < 2 * REPORT_INTERVAL);
         for (index, path) in self.tunnel.iter_paths() {
-            let [up, down] = &mut monitor.uplinks[index];
-            if self.state.query.uplinks[index].is_none() {
-                (*up, *down) = Default::default();
-                continue;
-            }
-            up.record_totals(now, LossCounts::from_path(path));
-            // The counts of a shop of an earlier release include the packets of an outage.
-            if !path.is_up() {
-                down.skip_interval();
-            }
-        }
-        if monitor.report.as_ref().is_some_and(|report| !report.sends_events) {
-            let uplinks = &self.state.query.uplinks;
-            for event in monitor.uplink_log.list_changes(now, &self.tunnel, uplinks) {
-                event.write_log_line(&self.name, None);
+            match self.state.query.uplinks[index] {
+                Some(_) => monitor.uplinks[index].record_totals(now, LossCounts::from_path(path)),
+                None => monitor.uplinks[index] = RecentCounts::default(),
             }
         }
         let faults = self.list_faults(now);
@@ -213,7 +272,10 @@ impl HubPeer<GatewayId, ShopState> {
             && monitor.logged_faults.as_ref() != Some(&faults)
         {
             let level = faults.first().map_or(HealthLevel::Healthy, |fault| fault.get_level());
-            let causes: Vec<_> = faults.iter().map(Fault::to_string).collect();
+            let causes: Vec<_> = faults
+                .iter()
+                .map(|it| it.describe_with_services(&monitor.missing_services))
+                .collect();
             tracing::info!(
                 shop = self.name, health = %level, cause = causes.join("; "),
                 attach_counter = self.state.query.attach_counter, "shop health changed"
@@ -237,7 +299,7 @@ impl HubPeer<GatewayId, ShopState> {
                 rtt_ms: f64::from(signal.base_rtt + signal.queue_delay + signal.return_queue_delay)
                     * 1e3,
                 loss_pct: loss.get_max_pct(),
-                loss: Some(loss),
+                loss,
                 shed_classes: Class::ALL[uplink.lowest_class as usize + 1..].to_vec(),
                 byte_count: path
                     .map(|path| path.get_byte_counts())
@@ -255,9 +317,10 @@ impl HubPeer<GatewayId, ShopState> {
             }),
             policy_version: self.state.query.acknowledged_version,
             voice_loss_pct: voice_loss.get_max_pct(),
-            voice_loss: Some(voice_loss),
+            voice_loss,
             uplinks: uplinks.collect(),
-            silence_ms: Some((now - self.state.received_at).as_millis() as u64),
+            silence_ms: (now - self.state.received_at).as_millis() as u64,
+            missing_services: monitor.missing_services.clone(),
         }
     }
 
@@ -289,18 +352,18 @@ impl HubPeer<GatewayId, ShopState> {
             query.uplinks[index].map(|_| monitor.get_uplink_counts(index)).unwrap_or_default()
         });
         let (_, do_calls_fail) = check_loss(Fault::CallsFail, voice, VOICE_FAILURE_LIMIT);
-        let do_payments_fail =
-            report.is_some_and(|it| it.consecutive_payment_failures >= PAYMENT_FAILURE_LIMIT);
+        let do_payments_fail = monitor.count_payment_failures() >= PAYMENT_FAILURE_LIMIT;
+        let has_lost_connector = monitor.has_lost_connector(now);
+        let has_other_services =
+            !monitor.missing_services.is_empty() && !monitor.lacks_all_services;
         let checks = [
             (Fault::KeyConflict, self.key_conflict_at.is_some()),
             (Fault::NoPolicy, query.nonce.is_some()),
-            (
-                Fault::NoConnector,
-                monitor.connector_lost_at.is_some_and(|at| now - at >= MIN_OUTAGE),
-            ),
+            (Fault::NoConnector, has_lost_connector && !has_other_services),
             (Fault::HostError, host_problem.is_some_and(|problem| problem.is_error)),
             (Fault::PaymentsFail, do_payments_fail),
             (Fault::CallsFail, do_calls_fail),
+            (Fault::ServiceDown, has_lost_connector && has_other_services),
             (
                 Fault::PaymentFailed,
                 !do_payments_fail && report.is_some_and(|it| it.has_recent_payment_failure),
@@ -323,4 +386,18 @@ impl HubPeer<GatewayId, ShopState> {
         ];
         checks.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).collect()
     }
+}
+
+#[test]
+fn failures_of_a_service_outage_stop_counting_with_its_end() {
+    let mut monitor = ShopMonitor::default();
+    let steps =
+        [(0, false, 5), (1, true, 5), (11, true, 6), (20, true, 9), (21, true, 0), (22, true, 3)];
+    let counts = steps.map(|(seconds, is_up, consecutive_payment_failures)| {
+        monitor.report = Some(TrafficReport { consecutive_payment_failures, ..Default::default() });
+        let now = Timestamp::ZERO + std::time::Duration::from_secs(seconds);
+        monitor.record_services(now, &[("cards", is_up)]);
+        monitor.count_payment_failures()
+    });
+    assert_eq!(counts, [5, 0, 0, 3, 0, 3]);
 }

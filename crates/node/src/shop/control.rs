@@ -132,7 +132,7 @@ impl Shop {
                 }
             }
             Message::EventReceipt { next_number } => {
-                self.reporter.events.handle_receipt(now, next_number)
+                self.reporter.events.handle_receipt(next_number)
             }
             Message::CandidateDenial { version, .. } => {
                 if self.get_candidate_version() == Some(version) {

@@ -72,22 +72,6 @@ impl Reporter {
         self.voice.skip_interval();
     }
 
-    /// A hub of an earlier release takes only calls, and confirms nothing.
-    fn send_events(&mut self, now: Timestamp, accepts_events: bool, tunnel: &mut Tunnel) {
-        if accepts_events {
-            self.events
-                .build_batch(now)
-                .into_iter()
-                .for_each(|it| Message::Events(it).send(tunnel));
-            return;
-        }
-        while let Some((age, event)) = self.events.pop_event(now) {
-            if let ShopEvent::CallEnded(call) = event {
-                Message::Call(call.add_age(age)).send(tunnel);
-            }
-        }
-    }
-
     fn count_downlinks(&mut self, now: Timestamp, tunnel: &Tunnel) {
         let tunnel_id = tunnel.get_handshake_parameters().1.tunnel_id;
         if self.counted_tunnel_id.replace(tunnel_id) != Some(tunnel_id) {
@@ -179,9 +163,11 @@ impl Shop {
         }
         let Some(tunnel) = &mut link.dialer.tunnel else { return };
         let reporter = &mut self.reporter;
-        if let Some(answer) = link.answer.as_ref().filter(|_| tunnel.find_control_path().is_some())
+        if link.answer.is_some()
+            && tunnel.find_control_path().is_some()
+            && let Some(batch) = reporter.events.build_batch(now)
         {
-            reporter.send_events(now, answer.accepts_events, tunnel);
+            Message::Events(batch).send(tunnel);
         }
         let answered_query = link.answer.as_ref().map(|answer| answer.query_number);
         let is_unconfirmed = reporter.unconfirmed_query > answered_query;
@@ -206,9 +192,6 @@ impl Shop {
             ),
             recent_downlinks: Some(reporter.downlinks.each_ref().map(RecentCounts::get_counts)),
             recent_voice: reporter.voice.get_counts(),
-            downlinks: std::array::from_fn(|index| {
-                tunnel.get_path(index).map(LossCounts::from_path).unwrap_or_default()
-            }),
             ..reporter.report.clone()
         };
         Message::Report(Box::new(report)).send(tunnel);

@@ -104,7 +104,7 @@ pub fn start_server(
     handle_request: impl Fn(&Request) -> io::Result<Response> + Send + Sync + 'static,
 ) -> io::Result<()> {
     let is_wildcard = listener.local_addr()?.ip().is_unspecified();
-    // `accept` must not block within the gate: a process of an earlier release can take the connection.
+    // `accept` must not block within the gate: the other process of a handover can take the connection.
     SockRef::from(&*listener).set_read_timeout(Some(REQUEST_TIMEOUT))?;
     let shared = Arc::new((listener, token, tls_config, handle_request, gate, Mutex::new(())));
     for _ in 0..thread_count {

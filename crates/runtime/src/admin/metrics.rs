@@ -2,9 +2,10 @@
 
 mod shops;
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use nestgate_node::{ClassCounters, PathStatus, Status};
+use nestgate_node::{ClassCounters, PathStatus, ServiceConnector, Status};
 use nestgate_policy::Roster;
 use nestgate_wire::{Class, Role, Transport};
 use prometheus_client::encoding::text::encode;
@@ -47,8 +48,19 @@ const PATH_SUMS: [Definition<PathStatus, f64>; 4] = [
     ("realtime_paths", "Paths fast enough for voice", |path| f64::from(path.realtime_capable)),
 ];
 
-/// Renders `snapshot`, and a hub's `roster`, in the OpenMetrics text format.
-pub(super) fn encode_metrics(snapshot: &Snapshot, roster: Option<&Roster>) -> String {
+/// What a hub knows about the whole fleet. It is empty in other gateways.
+#[derive(Default)]
+pub(super) struct HubFleet {
+    pub(super) site: Option<String>,
+    pub(super) roster: Option<Arc<Roster>>,
+    /// The names of the enrolled shops that have never connected.
+    pub(super) never_connected: Vec<String>,
+    /// Each worker's items.
+    pub(super) connectors: Vec<ServiceConnector>,
+}
+
+/// Renders the OpenMetrics text format.
+pub(super) fn encode_metrics(snapshot: &Snapshot, fleet: &HubFleet) -> String {
     let mut metrics = Metrics(Registry::with_prefix("nestgate"));
     metrics.add_gateway_metrics(snapshot);
     metrics.add_breakout_metrics(snapshot);
@@ -56,7 +68,8 @@ pub(super) fn encode_metrics(snapshot: &Snapshot, roster: Option<&Roster>) -> St
     metrics.add_tunnel_metrics(&snapshot.workers);
     metrics.add_traffic_metrics(&snapshot.workers);
     metrics.add_shop_metrics(&snapshot.workers);
-    roster.into_iter().for_each(|roster| metrics.add_enrollment_metrics(roster));
+    metrics.add_topology_metrics(&snapshot.workers, fleet);
+    metrics.add_enrollment_metrics(fleet);
     let mut text = String::new();
     encode(&mut text, &metrics.0).expect("a String accepts every write");
     text
@@ -94,6 +107,28 @@ impl Metrics {
         let budgets =
             uplinks.filter_map(|(labels, usage)| Some((labels, usage.budget_bytes? as f64)));
         self.add_gauge("uplink_budget_bytes", "Monthly budget", add_values, budgets);
+    }
+
+    /// With these, the alerts attribute a gateway's silence to its site or to its services.
+    fn add_topology_metrics(&mut self, workers: &[Status], fleet: &HubFleet) {
+        let build_site = |site: &Option<String>| build_label("site", site.as_deref().unwrap_or(""));
+        let identity = workers.first().map(|it| {
+            (
+                vec![
+                    build_label("gateway", &it.name),
+                    build_label("role", it.role),
+                    build_site(&fleet.site),
+                ],
+                1.0,
+            )
+        });
+        self.add_gauge("gateway", "Its name, and a hub's site", f64::max, identity.into_iter());
+        let connectors = fleet.connectors.iter().map(|it| {
+            let names =
+                [build_label("service", &it.service), build_label("connector", &it.connector)];
+            ([&names[..], &[build_site(&it.site)]].concat(), f64::from(it.is_up))
+        });
+        self.add_gauge("service_connector_up", "Whether the hub reaches it", f64::max, connectors);
     }
 
     fn add_breakout_metrics(&mut self, snapshot: &Snapshot) {

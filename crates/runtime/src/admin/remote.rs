@@ -23,7 +23,7 @@ use ureq::unversioned::resolver::{ResolvedSocketAddrs, Resolver};
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 
 use super::http::{REQUEST_TIMEOUT, Request, Response, read_token, start_server};
-use super::metrics::encode_metrics;
+use super::metrics::{HubFleet, encode_metrics};
 use super::{Snapshot, SnapshotSource, TIMEOUT};
 use crate::handover::{bind_beside_predecessor, inherit_or_open};
 use crate::shop_history::{ShopHistory, read_history};
@@ -178,12 +178,8 @@ fn handle_request(request: &Request, source: &SnapshotSource) -> io::Result<Resp
     let first_worker = &source.workers[0];
     match request.route.as_str() {
         "GET /metrics" => {
-            let roster =
-                first_worker.call_gateway(|gateway| gateway.downcast_mut::<Hub>()?.get_roster())?;
-            Ok(Response::new(
-                METRICS_TYPE,
-                encode_metrics(&source.collect_snapshot()?, roster.as_deref()),
-            ))
+            let fleet = collect_fleet(source)?;
+            Ok(Response::new(METRICS_TYPE, encode_metrics(&source.collect_snapshot()?, &fleet)))
         }
         "GET /status" => encode_json(&source.collect_snapshot()?),
         "GET /history" => {
@@ -203,6 +199,27 @@ fn handle_request(request: &Request, source: &SnapshotSource) -> io::Result<Resp
         },
         _ => Ok(Response::from_error("404 Not Found", "expected GET /metrics or GET /status")),
     }
+}
+
+fn collect_fleet(source: &SnapshotSource) -> io::Result<HubFleet> {
+    let mut fleet = HubFleet::default();
+    let Some(connected_shops) = &source.connected_shops else { return Ok(fleet) };
+    for worker in &source.workers {
+        let state = worker.call_gateway(|gateway| {
+            let hub = gateway.downcast_mut::<Hub>()?;
+            Some((
+                hub.get_roster(),
+                hub.get_site().map(str::to_owned),
+                hub.list_service_connectors(),
+            ))
+        })?;
+        let (roster, site, connectors) = state.unwrap_or_default();
+        (fleet.roster, fleet.site) = (roster, site);
+        fleet.connectors.extend(connectors);
+    }
+    fleet.never_connected =
+        fleet.roster.iter().flat_map(|it| connected_shops.list_never_connected(it)).collect();
+    Ok(fleet)
 }
 
 fn parse_diagnostic(request: &Request) -> Option<(GatewayId, DiagnosticMessage)> {

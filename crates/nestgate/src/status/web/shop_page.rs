@@ -1,7 +1,7 @@
 //! One shop's links, calls and events.
 
-use anyhow::Context;
 use maud::{Html, html};
+use nestgate_control::store::Identity;
 use nestgate_node::UplinkHealth;
 use nestgate_policy::is_same_name;
 use nestgate_runtime::admin::http::Request;
@@ -11,9 +11,11 @@ use super::FleetView;
 use super::layout::{build_link, render_level, render_page, render_table};
 use crate::output::join_items;
 use crate::status::fleet::list_plan_cells;
-use crate::status::history::{MergedEvent, fetch_history, format_fields, format_time, parse_time};
-use crate::status::list_shops;
+use crate::status::history::{
+    MergedEvent, combine_moves, fetch_history, format_fields, format_time, parse_time,
+};
 use crate::status::render::format_option;
+use crate::status::{ShopStatus, list_shops};
 
 /// The most calls, and the most other events, on the page.
 const MAX_ROW_COUNT: usize = 200;
@@ -24,19 +26,33 @@ const MIN_ACCEPTABLE_MOS: f64 = 3.6;
 pub(super) fn render_shop(view: &FleetView, request: &Request) -> anyhow::Result<Html> {
     let get_parameter = |name| request.get_parameter(name).filter(|value| !value.is_empty());
     let name = get_parameter("name").unwrap_or_default();
-    let shops = list_shops(&view.sample);
-    let shop = shops.iter().find(|shop| is_same_name(shop.name, &name));
-    let shop = shop.with_context(|| format!("no enrolled shop is named {name:?}"))?;
+    let (shop, identity) = match list_shops(&view.sample)
+        .into_iter()
+        .find(|it| is_same_name(it.name, &name))
+    {
+        Some(shop) => (shop, None),
+        None => {
+            let entry = view.sample.fleet.find_inventory_shop(&name)?;
+            let shop =
+                ShopStatus { name: &entry.name, group: Some(&entry.group), ..Default::default() };
+            (shop, Some(entry.identity))
+        }
+    };
     let (since, until) =
         (get_parameter("since").unwrap_or("24h".to_owned()), get_parameter("until"));
     let period = parse_time(&since)?..=until.as_deref().map_or(Ok(u64::MAX), parse_time)?;
     let history = fetch_history(&view.sampler, shop.name, &period);
+    let events = combine_moves(history.events);
     let (calls, events): (Vec<_>, Vec<_>) =
-        history.events.iter().rev().partition(|it| it.event.message == "call ended");
+        events.iter().rev().partition(|it| it.event.message == "call ended");
     let report = shop.health.and_then(|health| health.report.as_ref());
     let uplinks = shop.health.map_or(&[][..], |health| &health.uplinks);
     let content = html! {
-        p { (render_level(shop)) " " (shop.describe_faults()) }
+        @match identity {
+            None => p { (render_level(&shop)) " " (shop.describe_faults()) },
+            Some(Identity::Revoked) => p { "Its device is revoked." },
+            Some(_) => p { "It has no enrolled device." },
+        }
         dl {
             @if let Some(group) = shop.group {
                 div { dt { "Group" } dd { a href=(build_link("shops", &[("group", group)])) { (group) } } }
@@ -100,7 +116,7 @@ fn render_uplink_row(uplink: &UplinkHealth) -> Html {
         td { (kind) }
         @if uplink.is_up {
             td.healthy { "up" @if uplink.transport == nestgate_wire::Transport::Tcp { " over tcp" } }
-            td { (format!("{:.1}", uplink.rtt_ms)) } td { (format_option(uplink.loss)) }
+            td { (format!("{:.1}", uplink.rtt_ms)) } td { (uplink.loss) }
         } @else {
             td.level.offline colspan="3" { "down" }
         }

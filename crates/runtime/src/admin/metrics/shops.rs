@@ -2,10 +2,9 @@
 //! behind NAT: seven per shop, and up to seven per uplink. It exports one more for each enrolled shop.
 
 use nestgate_node::{HealthLevel, ShopHealth, Status, TrafficReport, UplinkHealth};
-use nestgate_policy::Roster;
-use nestgate_wire::Transport;
+use nestgate_wire::{PathState, Role, Transport};
 
-use super::{Definition, Labels, Metrics, build_label};
+use super::{Definition, HubFleet, Labels, Metrics, build_label};
 
 const SHOP_COUNTERS: [Definition<TrafficReport, u64>; 2] = [
     ("shop_failed_payments", "Payment connections that failed", |it| it.failed_payment_count),
@@ -30,15 +29,35 @@ const UPLINK_GAUGES: [Definition<UplinkHealth, Option<f64>>; 6] = [
 
 impl Metrics {
     /// Every hub lists every shop, so an offline shop has a series for as long as any hub runs.
-    pub(super) fn add_enrollment_metrics(&mut self, roster: &Roster) {
+    pub(super) fn add_enrollment_metrics(&mut self, fleet: &HubFleet) {
+        let Some(roster) = &fleet.roster else { return };
         let shops = roster.iter().map(|shop| {
             (vec![build_label("shop", &shop.name), build_label("group", &shop.group)], 1.0)
         });
         self.add_gauge("shop_enrolled", "A shop that has a key in the inventory", f64::max, shops);
+        let shops = fleet.never_connected.iter().map(|name| (vec![build_label("shop", name)], 1.0));
+        self.add_gauge(
+            "shop_never_connected",
+            "Its device has never had a policy",
+            f64::max,
+            shops,
+        );
     }
 
     pub(super) fn add_shop_metrics(&mut self, workers: &[Status]) {
         let tunnels = workers.iter().flat_map(|worker| &worker.tunnels);
+        let standbys = tunnels.clone().filter(|it| {
+            it.peer_role == Role::Shop
+                && !it.active
+                && it.paths.iter().any(|path| path.state == PathState::Up)
+        });
+        let standbys = standbys.map(|tunnel| (vec![build_label("shop", &tunnel.peer)], 1.0));
+        self.add_gauge(
+            "shop_standby",
+            "The shop reaches this hub, and uses another",
+            f64::max,
+            standbys,
+        );
         let shops: Vec<(Labels, &ShopHealth)> = tunnels
             .filter_map(|tunnel| {
                 Some((vec![build_label("shop", &tunnel.peer)], tunnel.health.as_ref()?))
@@ -56,14 +75,30 @@ impl Metrics {
             f64::min,
             levels,
         );
-        let silences = shops
-            .iter()
-            .filter_map(|(labels, health)| Some((labels.clone(), health.silence_ms? as f64 / 1e3)));
+        let silences =
+            shops.iter().map(|(labels, health)| (labels.clone(), health.silence_ms as f64 / 1e3));
         self.add_gauge("shop_silence_seconds", "Time since the last packet", f64::min, silences);
         // A shop that has left for another hub without notice looks offline here.
         let online = shops.iter().filter(|(_, health)| health.get_level() != HealthLevel::Offline);
+        let faults = online.clone().flat_map(|(labels, health)| {
+            health.faults.iter().filter_map(|fault| {
+                let name = serde_json::to_value(fault).ok()?;
+                Some(([&labels[..], &[build_label("fault", name.as_str()?)]].concat(), 1.0))
+            })
+        });
+        self.add_gauge("shop_fault", "Why the shop is not healthy", f64::max, faults);
+        let services = online.clone().flat_map(|(labels, health)| {
+            let names = health.missing_services.iter();
+            names.map(|name| ([&labels[..], &[build_label("service", name)]].concat(), 1.0))
+        });
+        self.add_gauge(
+            "shop_missing_service",
+            "Neither shop nor hub reaches it",
+            f64::max,
+            services,
+        );
         let losses = online.clone().flat_map(|(labels, health)| {
-            let voice_loss = health.voice_loss.unwrap_or_default();
+            let voice_loss = health.voice_loss;
             [("up", voice_loss.up_pct), ("down", voice_loss.down_pct)].map(
                 |(direction, loss_pct)| {
                     (
