@@ -82,7 +82,8 @@ changes), the rules that chose one branch for the proof, and the separate histor
 them is a case.
 
 The first guess was that this would halve the code. It did not: the merge's files had 1,433 lines, and have about as many with
-disputes and the reader of 0.2.1's records. What it gains is the exact ancestry:
+disputes and the reader of 0.2.1's records. The whole store, without tests, went from 6,811 lines to about 6,880.
+What it gains is the exact ancestry:
 
 - A fork is detected, and logged, even if it changes nothing. A change that a conflict drops is logged by every client, the operator too.
 - An ordinary commit needs no merge. Before, each gateway merged it with its predecessor, shop by shop.

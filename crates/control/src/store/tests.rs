@@ -724,7 +724,9 @@ fn claim_of_a_replaced_token_suspends_its_shop_until_an_explicit_change() {
             for client in [&open_store(&directory, "new-hub"), &hub, &operator] {
                 assert_eq!(list_admitted_keys(client), expected, "{event:?} {decision:?}");
                 let disputes = client.read_inventory().unwrap().disputes;
-                assert_eq!(!disputes.is_empty(), is_disputed, "{event:?} {decision:?}");
+                let has_warning = !client.lock_cache().warnings.is_empty();
+                let actual = [!disputes.is_empty(), has_warning];
+                assert_eq!(actual, [is_disputed; 2], "{event:?} {decision:?}");
             }
             present_claim(&hub, &earlier, 2);
         }

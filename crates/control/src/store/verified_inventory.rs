@@ -81,7 +81,11 @@ impl VerifiedInventory {
                 "the inventory has {count} branches after a rollback of the store; the next change or push signs their merge"
             ));
         }
-        let inventory = &self.merged.inventory;
+        if self.merged.inventory.disputes.is_empty() {
+            return warnings;
+        }
+        // A claim of the shop's current token ends its dispute.
+        let inventory = self.build_inventory();
         warnings.extend(inventory.disputes.iter().map(|(index, key)| {
             format!(
                 "shop {:?} is suspended, because a device with the key {key} has enrolled with a replaced token; see `nestgate shops resolve --help`",
