@@ -84,7 +84,8 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         if opened_by_shop { (source, arguments.to) } else { (arguments.to, source) };
     let (protocol, dscp) = (arguments.protocol.0, arguments.dscp);
     let flow = FlowDescriptor { protocol, shop_address, service_address, dscp, opened_by_shop };
-    let opener = if opened_by_shop { "the shop" } else { "the service" };
+    let opener =
+        if opened_by_shop || has_address(shop, source) { "the shop" } else { "the service" };
     print_line(format_args!(
         "policy:  {origin}\nshop:    {} (group {})\nflow:    {} to {}, opened by {opener}",
         shop.name, shop.group, arguments.protocol, arguments.to
@@ -189,13 +190,31 @@ fn explain_local_flow(
     let rules = policy.list_local_rules(get_lan(shop));
     let rule = rules.iter().find(|it| it.matches_flow(protocol, source.ip(), destination));
     let reason = describe_access_rule(policy, shop, source.ip(), rule.map(|it| it.index));
-    print_line(
-        "local:   both addresses are in the shop; the rules apply if its gateway routes the flow",
-    )?;
-    if rule.is_some_and(|it| it.rule.action == Action::Deny) {
+    let is_denied = rule.is_some_and(|it| it.rule.action == Action::Deny);
+    let addresses = [source, destination].map(|it| it.ip().to_canonical());
+    let prefix = shop.prefixes.iter().find(|prefix| addresses.iter().all(|it| prefix.contains(it)));
+    let Some(prefix) = prefix.filter(|_| is_denied) else {
+        print_line(
+            "local:   both addresses are in the shop; the rules apply between its LANs, also to the gateway's address",
+        )?;
+        let status = if is_denied { ExitCode::FAILURE } else { ExitCode::SUCCESS };
+        let verdict = if is_denied { "denied: " } else { "allowed:" };
+        return print_line(format_args!("{verdict} {reason}")).map(|()| status);
+    };
+    // The inventory has no subnets. Only addresses in different segments have a reason to be on two.
+    let [first, second] =
+        addresses.map(|it| Vec::from_iter(policy.iter_segments(get_lan(shop), it)));
+    if first != second {
+        print_line(format_args!(
+            "local:   both addresses are in {prefix}; if they share a subnet, no rule applies, even to the gateway's address"
+        ))?;
         return print_line(format_args!("denied:  {reason}")).map(|()| ExitCode::FAILURE);
     }
-    print_line(format_args!("allowed: {reason}")).map(|()| ExitCode::SUCCESS)
+    print_line(format_args!(
+        "local:   both addresses are in {prefix}; between two subnets of it, the flow is refused: {reason}\n\
+        allowed: no rule applies within one subnet, even to the gateway's address"
+    ))?;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Says what each uplink of the running shop does with the flow's upstream packets, and why.
