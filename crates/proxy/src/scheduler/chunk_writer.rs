@@ -19,7 +19,7 @@ const MIN_CHUNK: usize = 32;
 const FRAME_OFFSET: usize = 128;
 
 thread_local! {
-    /// The buffer of the latest DATAGRAM frame, without bytes. quinn has released it by the time of
+    /// The buffer of the latest DATAGRAM frame. quinn has released it by the time of
     /// the next one, so all sessions build their frames in the same cached memory.
     static FRAME_BUFFER: Cell<Bytes> = Cell::default();
 }
@@ -88,9 +88,8 @@ impl<'a> ChunkWriter<'a> {
         let length = self.bytes.len();
         if self.is_datagram {
             let mut frame = Bytes::from(self.bytes);
-            let mut spare = frame.clone();
-            spare.clear();
-            FRAME_BUFFER.set(spare);
+            // An empty slice would not keep the allocation.
+            FRAME_BUFFER.set(frame.slice(..1));
             frame.advance(FRAME_OFFSET);
             self.subflow.send_datagram(self.now, frame, false);
             return length - FRAME_OFFSET;

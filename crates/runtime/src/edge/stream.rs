@@ -99,7 +99,6 @@ pub(super) struct Streams {
     pub(super) failover: RouteFailover,
     /// The SYN-ACKs that have passed a TUN device, by their source and destination.
     syn_acks: FxHashMap<FlowTuple, SynAck>,
-    buffer: Vec<u8>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,7 +167,6 @@ impl Streams {
             transits: TransitTable::default(),
             failover: RouteFailover::default(),
             syn_acks: FxHashMap::default(),
-            buffer: vec![0; TURN_SIZE],
         }
     }
 
@@ -442,14 +440,7 @@ impl Streams {
         });
         let confirmation_limit =
             stream.transit.as_ref().map_or(u64::MAX, |it| it.get_confirmation_limit());
-        stream.is_queued = stream.transfer(
-            edge,
-            now,
-            urgent_offset,
-            confirmation_limit,
-            &mut self.buffer,
-            moderator,
-        );
+        stream.is_queued = stream.transfer(edge, now, urgent_offset, confirmation_limit, moderator);
         if let Some(transit) = &mut stream.transit {
             transit.exchange_aborts(edge, now, flow);
         }

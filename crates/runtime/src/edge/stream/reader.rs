@@ -19,14 +19,26 @@ const RATE_AVERAGE_TIME: Duration = Duration::from_millis(200);
 /// A read of under two packets suggests an interactive stream, which never waits.
 const MIN_SLOW_READ: usize = 2800;
 
-/// When a stream's socket is read next.
-#[derive(Default)]
+/// When a stream's socket is read next, and how much.
 pub(super) struct ReadTimer {
+    /// It grows whenever a read fills it. The flow must provide that much memory for each read.
+    max_length: usize,
     /// The socket is not read before this.
     read_at: Timestamp,
     /// A decaying sum of the bytes read, as of `measured_at`.
     recent_length: f32,
     measured_at: Timestamp,
+}
+
+impl Default for ReadTimer {
+    fn default() -> Self {
+        Self {
+            max_length: TURN_SIZE / 16,
+            read_at: Timestamp::ZERO,
+            recent_length: 0.0,
+            measured_at: Timestamp::ZERO,
+        }
+    }
 }
 
 impl ReadTimer {
@@ -60,7 +72,6 @@ impl Stream {
         &mut self,
         edge: &mut impl Edge,
         now: Timestamp,
-        buffer: &mut [u8],
         moderator: &mut WakeupModerator,
     ) -> bool {
         let mut read_length = 0;
@@ -81,14 +92,18 @@ impl Stream {
                     edge.mark_urgent(self.flow);
                 }
             }
-            let capacity = edge.poll_write_capacity(self.flow).min(TURN_SIZE - read_length);
+            let capacity = edge
+                .poll_write_capacity(self.flow)
+                .min(TURN_SIZE - read_length)
+                .min(self.read_timer.max_length);
             if capacity == 0 {
                 if read_length == 0 && self.receive_buffer.has_size() {
                     self.receive_buffer.compact_segments(&self.socket);
                 }
                 break;
             }
-            match self.receive_buffer.read_bytes(&self.socket, &mut buffer[..capacity]) {
+            let read = || edge.write_stream_from(now, self.flow, &mut &self.socket, capacity);
+            match self.receive_buffer.read_bytes(&self.socket, read) {
                 Ok(0) => {
                     self.has_read_end = true;
                     self.has_read_fin = self.state != State::Failed { is_end_reliable: false };
@@ -97,7 +112,9 @@ impl Stream {
                     }
                 }
                 Ok(length) => {
-                    edge.write_stream(now, self.flow, &buffer[..length]);
+                    if length == self.read_timer.max_length {
+                        self.read_timer.max_length = (4 * length).min(TURN_SIZE);
+                    }
                     self.is_mark_reported = false;
                     self.is_input_ordinary = false;
                     read_length += length;

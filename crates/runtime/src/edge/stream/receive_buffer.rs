@@ -4,7 +4,7 @@
 //! wake it. So the window must close, and every byte within it must be accepted, although small
 //! segments take many times their length in memory (`journal/bug-small-writes-back-off.md`).
 
-use std::io::{self, Read};
+use std::io;
 
 use nestgate_node::{BURST_SOCKET_BUFFER, INITIAL_SOCKET_BUFFER};
 use socket2::Socket;
@@ -63,20 +63,20 @@ impl ReceiveBuffer {
         unlock_buffer(socket);
     }
 
-    /// Reads with a locked buffer, because the kernel's autotuning would enlarge it during the call.
+    /// Calls `read` with a locked buffer, because the kernel's autotuning would enlarge it during the call.
     pub(super) fn read_bytes(
         &mut self,
-        mut socket: &Socket,
-        bytes: &mut [u8],
+        socket: &Socket,
+        read: impl FnOnce() -> io::Result<usize>,
     ) -> io::Result<usize> {
         if !self.has_size() {
-            return socket.read(bytes);
+            return read();
         }
         if self.state != State::Open {
             self.open_window(socket);
         }
         lock_buffer(socket, self.get_max_length());
-        let result = socket.read(bytes);
+        let result = read();
         unlock_buffer(socket);
         result
     }

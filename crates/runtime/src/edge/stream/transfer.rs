@@ -34,7 +34,6 @@ impl Stream {
         now: Timestamp,
         urgent_offset: Option<u64>,
         confirmation_limit: u64,
-        buffer: &mut [u8],
         moderator: &mut WakeupModerator,
     ) -> bool {
         let mut has_more_output = false;
@@ -58,7 +57,7 @@ impl Stream {
         if !self.is_confirmation_deferred {
             self.confirm_delivery(edge, now, confirmation_limit);
         }
-        self.read_from_application(edge, now, buffer, moderator) || has_more_output
+        self.read_from_application(edge, now, moderator) || has_more_output
     }
 
     pub(super) fn record_error(&mut self, error: &io::Error) {
