@@ -488,6 +488,64 @@ fn bulk_arrives_although_every_long_packet_loses_a_segment() {
     assert!(drop_count.get() > 0);
 }
 
+impl Pair {
+    /// Creates two ends, of which the shop has sent the first segments of a long packet of bulk.
+    fn with_sealed_packet(length: usize) -> Self {
+        let mut pair = Self::new();
+        pair.batch_times[SHOP] = Duration::from_millis(20);
+        let flow = pair.open_flow(SHOP, Transport::Tcp, Class::Bulk);
+        // Afterwards, no timer of the opening is left.
+        pair.run_for(600, |_, _| false);
+        pair.sessions[SHOP].flows.write_stream(flow, &vec![7; length]);
+        pair.run_for(1, |_, _| false);
+        pair
+    }
+
+    /// Runs only the shop's pacer, until the scheduler is needed. Returns the number of segments.
+    fn send_segments(&mut self) -> usize {
+        let (shop, mut segment_count) = (&mut self.sessions[SHOP], 0);
+        let mut now = shop.get_send_time().max(self.now);
+        while let Some(send_at) = shop.send_segments(now, |_| segment_count += 1) {
+            assert!(send_at > now);
+            now = send_at;
+        }
+        segment_count
+    }
+}
+
+#[test]
+fn segments_leave_without_the_scheduler_until_something_else_is_due() {
+    let changes: [fn(&mut Pair); 5] = [
+        |_| {},
+        |pair| pair.start_transfer(SHOP, Class::Payment, 100),
+        |pair| pair.sessions[SHOP].withdraw_sealed_packets(),
+        |pair| {
+            let routes = *pair.sessions[SHOP].get_routes();
+            pair.sessions[SHOP].set_routes(Routes { denied: [[true; MAX_PATHS]; 4], ..routes });
+        },
+        |pair| {
+            for counter in 0..2 {
+                let attachment = Attachment { counter, hub: ACTIVE_HUB, graceful: false };
+                pair.sessions[SHOP].set_attachment(pair.now, attachment);
+            }
+        },
+    ];
+    let has_segments = changes.map(|change| {
+        let mut pair = Pair::with_sealed_packet(20_000);
+        change(&mut pair);
+        pair.send_segments() > 0
+    });
+    assert_eq!(has_segments, [true, false, false, false, false]);
+}
+
+#[test]
+fn bytes_of_a_withdrawn_packet_arrive_in_the_next_one() {
+    let mut pair = Pair::with_sealed_packet(20_000);
+    pair.sessions[SHOP].withdraw_sealed_packets();
+    pair.run_for(1000, |_, _| false);
+    assert_eq!(pair.read_lengths[CONNECTOR], 20_000);
+}
+
 #[test]
 fn lost_reports_cause_no_retransmission_of_bulk() {
     let mut pair = Pair::new();

@@ -16,6 +16,7 @@ mod staged;
 mod test_load;
 mod tracked_flows;
 mod uplinks;
+mod withdrawal;
 
 use std::time::Duration;
 

@@ -66,3 +66,26 @@ impl PathSender {
         bytes
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::congestion::pacer::SendLimits;
+
+    #[test]
+    fn new_limits_move_the_next_burst_at_once() {
+        let (mut sender, mut timers) = (PathSender::default(), SendTimers::default());
+        let limits = SendLimits { rate: 1e6, window: 1e6, ..SendLimits::default() };
+        sender.pacer.set_limits(Timestamp::ZERO, limits.clone());
+        sender.pacer.record_sent(3000);
+        sender.pacer.has_elastic_backlog = true;
+        // A closed window lets one packet pass every 500 ms.
+        for (rate, window, expected_millis) in
+            [(1e6, 1e6, 3), (1e5, 1e6, 30), (1e6, 3000.0, 500), (3e6, 1e6, 1)]
+        {
+            sender.pacer.set_limits(Timestamp::ZERO, SendLimits { rate, window, ..limits.clone() });
+            sender.reschedule_backlog(1, &mut timers);
+            assert_eq!(timers.get_burst_time().as_micros() / 1000, expected_millis);
+        }
+    }
+}
