@@ -52,6 +52,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [busy-hosts](busy-hosts.md) | links that stayed half empty while hosts paused | |
 | [idle-shops](idle-shops.md) | the traffic of a shop without payload | |
 | [policy-push](policy-push.md) | the time from a push to the last acknowledgement; deltas | |
+| [sites-and-cells](sites-and-cells.md) | the nearest site; the hub derived from the connector; pings on unused legs | |
 | [hub-choice](hub-choice.md) | one state and one rank per hub; when a pausing hub is left | |
 | [overlapping-faults](overlapping-faults.md) | a fuzzer for pairs of faults, and the stalls that it found | |
 | [carriers](carriers.md) | small MTUs, dropped ports and forged source addresses | |

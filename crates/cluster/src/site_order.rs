@@ -25,13 +25,18 @@ impl SiteId {
 pub struct SiteOrder(pub Vec<SiteId>);
 
 impl SiteOrder {
+    /// The number of listed sites before `site`.
+    pub fn find_position(&self, site: Option<SiteId>) -> usize {
+        self.0.iter().take_while(|listed| Some(**listed) != site).count()
+    }
+
     /// A key that sorts the connector `id` of `site` into the order of `shop`.
     pub fn compute_rank(
         &self,
         shop: GatewayId,
         (id, site): (GatewayId, Option<SiteId>),
     ) -> impl Ord + use<> {
-        (self.0.iter().take_while(|listed| Some(**listed) != site).count(), compute_rank(shop, id))
+        (self.find_position(site), compute_rank(shop, id))
     }
 
     /// The connectors of `service` in the order of `shop`.

@@ -28,7 +28,11 @@ impl LegQueue {
     pub(crate) fn new(plan: &Plan, source: GatewayIndex, destination: GatewayIndex) -> Self {
         let seed = derive_seed(plan.scenario.seed, &format!("leg {source} to {destination}"), 0);
         Self {
-            hubs: plan.scenario.hubs,
+            hubs: Hubs {
+                app_rtt_ms: plan
+                    .get_leg_rtt_ms([source, destination].map(|it| (it.role, it.index))),
+                ..plan.scenario.hubs
+            },
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             busy_until: Timestamp::ZERO,
             last_arrival: Timestamp::ZERO,

@@ -81,6 +81,11 @@ pub(crate) fn measure_shop(shop: &ShopHistory<'_>, check: &Check) -> Option<Meas
         Metric::LinkPeakKbit => link::measure_peak_rate(selection),
         Metric::WirePerPayload => link::measure_overhead(selection),
         Metric::HubPeakToMean => link::measure_hub_bytes(selection),
+        Metric::RouteAddedMs => {
+            let distances =
+                shop.iter_added_distances().filter(|it| selection.window.contains(it.0));
+            distances.map(|it| it.1).reduce(f64::max).map(Measurement::Max)
+        }
         Metric::GoodputPct => goodput::measure_goodput(selection),
         Metric::PayloadMinKbit => {
             Some(Measurement::Ratio(selection.get_payload_rate()? / 1e3, 1.0))

@@ -8,6 +8,7 @@ mod link;
 mod noise_replay;
 mod noise_trace;
 mod plan;
+mod sites;
 mod traffic;
 mod validate;
 

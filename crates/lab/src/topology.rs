@@ -21,11 +21,11 @@ use std::ops::RangeInclusive;
 
 pub(crate) use active::{ActiveFaults, Recovery};
 use ipnet::{IpNet, Ipv4Net};
-use nestgate_policy::{LinkRule, PolicyDocument, PortRange, Rule, Service};
+use nestgate_policy::{LinkRule, PolicyDocument, PortRange, Rule, Service, SiteRule};
 use nestgate_wire::Class;
 pub use target::{ByteRates, HubSelector};
 
-use crate::scenario::PolicySpec;
+use crate::scenario::{Plan, PolicySpec, ShopGroup};
 
 /// The UDP port of every hub.
 pub const HUB_PORT: u16 = 4500;
@@ -126,9 +126,17 @@ pub fn get_class_ports(class: Class) -> RangeInclusive<u16> {
     first..=first + PORTS_PER_CLASS - 1
 }
 
-/// Sets the services and rules of `document`, whose hubs and connectors are already listed, to
+/// Sets the connectors' sites, the services and the rules of `document`, whose hubs and connectors are already listed, to
 /// those of one policy version of a scenario.
-pub fn set_policy_rules(document: &mut PolicyDocument, spec: &PolicySpec) {
+pub fn set_policy_rules(document: &mut PolicyDocument, plan: &Plan, spec: &PolicySpec) {
+    for (index, connector) in document.connectors.iter_mut().enumerate() {
+        connector.site = plan.get_connector_site(index).map(get_site_name);
+    }
+    let create_site_rule = |group: &ShopGroup| {
+        let prefer = group.prefer_sites.as_ref()?.iter().copied().map(get_site_name).collect();
+        Some(SiteRule { groups: vec![group.group.clone()], prefer })
+    };
+    document.site_rules = plan.scenario.shops.iter().filter_map(create_site_rule).collect();
     document.services = vec![Service {
         name: "applications".to_owned(),
         connectors: document.connectors.iter().map(|entry| entry.name.clone()).collect(),

@@ -74,6 +74,11 @@ fn every_promise_scenario_passes() {
 }
 
 #[test]
+fn every_site_scenario_passes() {
+    run_scenarios("sites");
+}
+
+#[test]
 fn every_trap_scenario_passes() {
     run_scenarios("traps");
 }

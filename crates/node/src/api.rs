@@ -322,6 +322,8 @@ pub struct Reachability {
     /// Present while both a hub and a connector are unreachable, as in a partition between sites:
     /// the worker's shops whose active hub it reaches. The others may still use that connector.
     pub attached_shops: Option<std::collections::BTreeSet<GatewayId>>,
+    /// How the worker's shops order the sites. The hash alone orders the connectors of the others.
+    pub site_orders: std::collections::BTreeMap<GatewayId, nestgate_cluster::SiteOrder>,
 }
 
 /// The argument of [`Connector::pass_packet`](crate::Connector::pass_packet).

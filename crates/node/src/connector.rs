@@ -28,6 +28,7 @@ use self::legs::{Leg, LegTable};
 use self::ownership::Ownership;
 use crate::dialer::{LocalIdentity, PortSchedule};
 use crate::edge::{Drain, Peer, SESSION_TIMEOUT, SessionTable, relay_packet};
+use crate::leg_keepalive::compute_unused_keepalive;
 use crate::message::{Bottleneck, Message, ShopProfile};
 use crate::overload::WorkerDelay;
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
@@ -125,6 +126,9 @@ impl Connector {
             if leg.condition.is_up != was_up {
                 tracing::info!(hub = leg.dialer.name, is_up = !was_up, "hub state changed");
                 self.query_pool_members(index);
+                if was_up {
+                    self.hubs.ping_unused_legs();
+                }
                 self.sessions.events.push_back(Event::HubStateChanged);
             }
             self.move_relays(now);
@@ -155,7 +159,7 @@ impl Connector {
         let mut has_limits = false;
         for (index, leg) in &mut self.hubs.legs {
             if let Some(path) = leg.dialer.get_path_mut(0) {
-                leg.limiter.update(now, sample, path);
+                leg.limiter.update(now, sample, path, leg.unused_keepalive.is_none());
                 self.hubs.work_queue.set_timer(index, path.poll_timeout());
                 has_limits |= leg.limiter.get_limits().is_some();
             }
@@ -222,7 +226,11 @@ impl Connector {
         for (_, leg) in &mut self.hubs.legs {
             leg.dialer.request_lookups(now, &mut self.sessions.events);
         }
-        self.hubs.mark_unused_legs(self.sessions.peers.iter().filter_map(|(_, it)| it.state.leg));
+        let keepalive = compute_unused_keepalive(self.policy.get_policy().map(|it| &**it));
+        self.hubs.mark_unused_legs(
+            keepalive,
+            self.sessions.peers.iter().filter_map(|(_, it)| it.state.leg),
+        );
         self.update_source_port(now);
         self.maintain_pool(now);
         self.maintain_ownership(now);
@@ -420,6 +428,7 @@ impl Gateway for Connector {
             drops: self.drops,
             realtime_residence: Default::default(),
             hub_switch_count: 0,
+            site: None,
         }
     }
 }

@@ -7,10 +7,12 @@ mod diagnostics;
 mod exit;
 mod impairment;
 mod lateness;
+mod leg_use;
 mod monitor;
 pub(crate) mod peers;
 mod relay;
 mod signal_filter;
+mod site_orders;
 mod stalls;
 
 use std::collections::VecDeque;
@@ -37,11 +39,6 @@ use crate::{
     Event, Gateway, HubSettings, ReceivedPacket, Status, StoreEvent, Transmit, TunnelStatus,
 };
 
-/// The time between pings on an idle leg between hub and connector. A cut shows within 120 ms.
-const LEG_KEEPALIVE: Duration = Duration::from_millis(30);
-/// The same from an end at which no shop depends on the leg. It is under the time after which the
-/// [`ExitDetector`](exit::ExitDetector) takes a connector's silence for its exit.
-const UNUSED_LEG_KEEPALIVE: Duration = Duration::from_millis(500);
 /// The time between two announcements of one change.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(30);
 /// The time between checks of silent shops and of a drain.
@@ -102,6 +99,8 @@ struct ShopState {
     announcement_count: u8,
     /// Whether the shop has sent no query since the latest announcement.
     has_unconfirmed_announcement: bool,
+    /// Until then, the connectors are told the shop's order of sites.
+    site_order_due_until: Timestamp,
     confirmation: Option<Confirmation>,
     download: PolicyDownload,
     shares: PathShares,
@@ -138,8 +137,11 @@ struct LegState {
     /// What shops have been told.
     state: ConnectorState,
     is_draining: bool,
-    /// Whether no shop watches the connector through this leg, as its active or its standby hub.
-    is_unused: bool,
+    /// The time between pings while no shop depends on the leg; `None` otherwise.
+    unused_keepalive: Option<Duration>,
+    /// When a shop last depended on it, and when it last ceased to be unused.
+    needed_at: Timestamp,
+    used_since: Timestamp,
     exit: exit::ExitDetector,
     /// The depth of the latest `RouteUndercut` message, and when that arrived.
     undercut: Option<(u8, Timestamp)>,
@@ -311,19 +313,9 @@ impl Hub {
         }
     }
 
-    fn mark_unused_legs(&mut self) {
-        self.connectors.table.peers.iter_mut().for_each(|(_, leg)| leg.state.is_unused = true);
-        for (_, shop) in &self.shops.peers {
-            for &(connector, _) in &shop.state.query.connectors {
-                if let Some(index) = self.connectors.find_leg(connector, shop.key) {
-                    self.connectors.table.peers[index].state.is_unused = false;
-                }
-            }
-        }
-    }
-
     fn run_maintenance(&mut self, now: Timestamp) {
-        self.mark_unused_legs();
+        self.mark_unused_legs(now);
+        self.announce_site_orders(now);
         for index in self.connectors.table.list_indexes() {
             self.update_connector_state(now, index);
         }
@@ -385,7 +377,7 @@ impl Gateway for Hub {
             if let Some(path) =
                 leg.tunnel.get_path(0).filter(|it| it.get_address().remote == remote)
             {
-                leg.state.exit.record_error(now, path);
+                leg.state.exit.record_error(now, path, leg.state.unused_keepalive);
                 self.update_connector_state(now, index);
             }
         }
@@ -539,12 +531,9 @@ impl Gateway for Hub {
             drops: self.drops,
             realtime_residence: Default::default(),
             hub_switch_count: 0,
+            site: None,
         }
     }
-}
-
-pub(crate) fn get_leg_keepalive(is_unused: bool) -> Duration {
-    if is_unused { UNUSED_LEG_KEEPALIVE } else { LEG_KEEPALIVE }
 }
 
 /// The name and X25519 key of the enrolled shop, or the policy's connector, with `id`.

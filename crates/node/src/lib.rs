@@ -16,6 +16,7 @@ mod edge;
 mod health;
 mod hub;
 mod input_wait;
+mod leg_keepalive;
 mod message;
 mod open_retry;
 mod overload;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ipnet::IpNet;
+use nestgate_cluster::SiteOrder;
 use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::frame::MAX_INNER_PACKET;
 use nestgate_wire::{
@@ -17,6 +18,9 @@ pub(crate) const OVERLOAD_REPORT_LIFETIME: Duration = Duration::from_millis(900)
 pub(crate) const MAX_WATCHED_CONNECTORS: usize = 160;
 /// The most reports in one message, and the most connectors in [`Query::connectors`].
 pub(crate) const MAX_CONNECTORS_PER_MESSAGE: usize = 40;
+/// The most shops in one message, and the most sites in their order.
+pub(crate) const MAX_SHOPS_PER_MESSAGE: usize = 200;
+pub(crate) const MAX_ANNOUNCED_SITES: usize = 3;
 /// From this [`Answer::stall_count`], a shop compares the hub with its others.
 pub(crate) const MIN_STALL_COUNT: u8 = 3;
 
@@ -106,6 +110,8 @@ pub(crate) enum Message {
     /// Hub to a shop's connectors, after each query that names a connector which the hub does not
     /// reach: whether it is that shop's active hub.
     HubRole { shop: GatewayId, is_active: bool },
+    /// Hub to connector: the [`Query::site_order`] of some active shops.
+    SiteOrder { order: SiteOrder, shops: Vec<GatewayId> },
 }
 
 /// A message between an operator and a shop, which the hub cannot read.
@@ -176,6 +182,11 @@ pub(crate) struct Query {
     pub(crate) is_secondary: bool,
     /// The continuation of `connectors`. The hub appends it to those.
     pub(crate) further_connectors: Vec<(GatewayId, bool)>,
+    /// Whether the active hub reaches all that the shop needs. The reports on connectors without a
+    /// session at this hub may then be seconds old.
+    pub(crate) is_routine: bool,
+    /// The first sites of the shop's order. It is empty if the hash alone orders its connectors.
+    pub(crate) site_order: SiteOrder,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -202,6 +213,8 @@ pub(crate) struct Answer {
     pub(crate) stall_count: u8,
     /// That of the hub's inventory, which `profile` is from.
     pub(crate) inventory_version: nestgate_policy::InventoryVersion,
+    /// Whether a report is about an unused leg, whose ping has not returned yet.
+    pub(crate) is_unverified: bool,
 }
 
 impl Query {
@@ -312,7 +325,9 @@ impl Message {
         let is_valid = |message: &Self| match message {
             Self::Query(query) => {
                 query.connectors.len() + query.further_connectors.len() <= MAX_WATCHED_CONNECTORS
+                    && query.site_order.0.len() <= MAX_ANNOUNCED_SITES
             }
+            Self::SiteOrder { order, .. } => order.0.len() <= MAX_ANNOUNCED_SITES,
             Self::Signal(signal) => {
                 usize::from(signal.path) < MAX_PATHS && signal.signal.is_valid()
             }

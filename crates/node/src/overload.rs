@@ -323,8 +323,14 @@ impl LegLimiter {
     }
 
     /// Ends an interval, and tells the far worker the own delay.
-    pub(crate) fn update(&mut self, now: Timestamp, sample: WorkerSample, path: &mut Path) {
-        let has_delay = sample.delay.as_secs_f64() > IDLE_DELAY;
+    pub(crate) fn update(
+        &mut self,
+        now: Timestamp,
+        sample: WorkerSample,
+        path: &mut Path,
+        is_used: bool,
+    ) {
+        let has_delay = is_used && sample.delay.as_secs_f64() > IDLE_DELAY;
         let had_delay = std::mem::replace(&mut self.has_reported_delay, has_delay);
         if (has_delay || had_delay) && path.is_up() {
             Message::InputDelay { micros: sample.delay.as_micros() as u32 }.send_on(path);

@@ -15,8 +15,8 @@ mod hub_queue;
 mod hub_routes;
 mod keepalive;
 mod observation;
+mod placement;
 mod profile;
-mod rebalance;
 mod rebinding;
 mod reporter;
 mod role;
@@ -49,6 +49,7 @@ use self::hub_poll::HubPoll;
 use self::hub_pool::HubPool;
 use self::keepalive::Activity;
 use self::observation::TunnelBytes;
+use self::placement::Placement;
 use self::profile::ProfileHistory;
 use self::rebinding::Rebinding;
 use self::reporter::Reporter;
@@ -100,6 +101,7 @@ pub struct Shop {
     profile: Option<ShopProfile>,
     profile_hash: u32,
     profile_history: ProfileHistory,
+    placement: Placement,
     hubs: HubPool,
     hub_names: HubNames,
     unmetered_search: Option<UnmeteredSearch>,
@@ -174,15 +176,6 @@ impl Shop {
         let uplink_plan = UplinkPlan::new(uplinks);
         let uplinks = describe_uplinks(uplink_plan.list_uplinks(), Default::default());
         let metered_sockets = uplink_plan.list_metered_sockets();
-        let mut hubs = HubPool::new(id, hubs);
-        if let Some(stored) = gateway
-            .stored_policy
-            .as_ref()
-            .and_then(|stored| stored.verify(&gateway.policy_key).ok())
-        {
-            // An unconfirmed policy serves only as a list of addresses to dial.
-            hubs.set_policy_hubs(stored.hubs());
-        }
         Self {
             id,
             uplinks,
@@ -197,7 +190,8 @@ impl Shop {
             profile: None,
             profile_hash: 0,
             profile_history: ProfileHistory::default(),
-            hubs,
+            placement: Placement::default(),
+            hubs: HubPool::new(id, hubs),
             hub_names: HubNames::default(),
             unmetered_search: None,
             failover: Failover::default(),
@@ -528,6 +522,7 @@ impl Gateway for Shop {
             classes: self.sessions.sum_counters(),
             drops: self.drops,
             realtime_residence: Default::default(),
+            site: self.placement.selector.get_status(),
             hub_switch_count: self.attachment.map_or(0, |attachment| attachment.counter.into()),
         }
     }

@@ -1,5 +1,6 @@
 //! The snapshot that operators see.
 
+pub use nestgate_cluster::{SiteReason, SiteStatus};
 use nestgate_tunnel::Tunnel;
 use nestgate_wire::{
     AgeBoundSource, ClockCredit, Impairment, LinkKind, MAX_PATHS, PathState, PolicyVersion, Role,
@@ -34,6 +35,9 @@ pub struct Status {
     pub drops: DropCounters,
     /// How often a shop has switched hubs.
     pub hub_switch_count: u64,
+    /// The site that a shop uses, and why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<SiteStatus>,
     /// How long real-time packets have stayed in the gateway. The driver fills it in.
     #[serde(default)]
     pub realtime_residence: nestgate_wire::Histogram,

@@ -96,6 +96,7 @@ impl GatewayState {
             drops: Default::default(),
             realtime_residence: Default::default(),
             hub_switch_count: 0,
+            site: None,
         }
     }
 }

@@ -107,6 +107,9 @@ impl FaultInjector {
                     self.hub_selector.resolve(plan, target, fault.label.as_deref(), &is_healthy),
                 )
             }
+            (FaultAction::ConnectorKill { site: Some(site), .. }, _) => {
+                (Role::Connector, plan.list_site_connectors(*site))
+            }
             (
                 FaultAction::ConnectorKill { .. }
                 | FaultAction::ConnectorPause
@@ -148,8 +151,11 @@ impl FaultInjector {
         }
         match &fault.action {
             FaultAction::HubKill { disk, .. }
-            | FaultAction::ConnectorKill { disk }
+            | FaultAction::ConnectorKill { disk, .. }
             | FaultAction::ShopRestart { disk, .. } => {
+                if fault.kind == crate::scenario::FaultKind::SiteKill {
+                    testbed.update_outages(|outages| outages.disconnected.extend(targets));
+                }
                 targets.iter().for_each(|&gateway| testbed.kill_gateway(gateway));
                 let loses_store = testbed.options.store == StoreKind::Etcd
                     && store::breaks_quorum(plan.hub_count, &list_indices(targets, Role::Hub));
@@ -193,7 +199,7 @@ impl FaultInjector {
                     (testbed.get_operator_namespace()?, testbed.deployment.clone());
                 run_in_background("the policy push", move || {
                     namespace.enter()?;
-                    store::push_policy(&deployment, &spec, via)
+                    store::push_policy(&deployment, &plan, &spec, via)
                 });
             }
             FaultAction::ClockStep { .. }

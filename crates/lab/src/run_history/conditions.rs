@@ -3,11 +3,11 @@
 
 use std::ops::Range;
 
-use nestgate_wire::{Class, Timestamp};
+use nestgate_wire::{Class, Role, Timestamp};
 
 use super::run::InjectedFault;
 use super::{RunHistory, ShopHistory, Window};
-use crate::history::HubTraffic;
+use crate::history::{GatewayEvent, HubTraffic};
 use crate::scenario::{Check, FaultAction, PolicySpec, SettleOn, Upstream};
 
 /// A hub serves the shops whose traffic it carried in this time before a fault.
@@ -160,6 +160,28 @@ impl ShopHistory<'_> {
             totals[traffic.hub] += traffic.bytes;
         }
         (0..totals.len()).filter(|&hub| totals[hub] > 0).max_by_key(|&hub| totals[hub])
+    }
+
+    /// Each time at which a connector's applications received data of the shop, with the milliseconds
+    /// by which the round trip through its hub to that connector exceeded that of its best site.
+    pub(crate) fn iter_added_distances(&self) -> impl Iterator<Item = (f64, f64)> {
+        let plan = &self.run.plan;
+        let events = self.run.get_events(Role::Shop, self.index).iter();
+        let changes = events.filter(|it| matches!(it.1, GatewayEvent::HubChanged { .. }));
+        let times =
+            Vec::from_iter([0.0].into_iter().chain(changes.map(|it| it.0)).chain([f64::INFINITY]));
+        // Other hubs can have more bytes for a moment, but only one is active between two changes.
+        let hubs = times.windows(2).map(|it| (it[1], self.find_busiest_hub(&(it[0]..it[1]))));
+        let hubs = Vec::from_iter(hubs);
+        self.connector_activity.iter().filter_map(move |&(time, connector)| {
+            let seconds = time.as_secs_f64();
+            let hub = hubs.iter().find(|(end, _)| seconds < *end)?.1?;
+            let rtt_ms = self.plan.site_rtts_ms.get(plan.get_hub_site(hub))?
+                + plan.get_leg_rtt_ms([(Role::Hub, hub), (Role::Connector, connector)]);
+            let best_ms =
+                plan.get_best_site_rtt_ms(self.index, time) + plan.scenario.hubs.app_rtt_ms;
+            Some((seconds, rtt_ms - best_ms))
+        })
     }
 
     /// The connector whose applications last received data of the shop, up to `time`.

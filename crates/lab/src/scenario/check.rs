@@ -133,6 +133,7 @@ pub enum Metric {
     PathReversals,
     UpstreamSwingPct,
     HubPeakToMean,
+    RouteAddedMs,
     PolicyAckMaxMs,
     FairnessIndex,
     SpuriousRetransmitPct,

@@ -26,6 +26,8 @@ pub struct Fault {
     pub spread_s: Option<f64>,
     /// The affected hubs.
     pub hub: Option<HubTarget>,
+    /// The index of the affected site.
+    pub site: Option<usize>,
     /// The affected shop groups; by default all.
     pub groups: Option<Vec<String>>,
     /// Keeps the first N selected shops.
@@ -72,6 +74,7 @@ impl Fault {
             every_s: None,
             spread_s: None,
             hub: None,
+            site: None,
             groups: None,
             first: None,
             link: None,
@@ -95,13 +98,14 @@ impl Fault {
 /// The `kind` of a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[expect(missing_docs, reason = "the variants of FaultAction have the same names")]
+#[expect(missing_docs, reason = "docs/internals/scenarios.md defines each kind")]
 pub enum FaultKind {
     HubKill,
     HubPause,
     HubCut,
     HubDegrade,
     HubDrain,
+    SiteKill,
     ConnectorKill,
     ConnectorPause,
     ConnectorUpgrade,
@@ -283,8 +287,9 @@ pub enum FaultAction {
     },
     /// The hubs are drained by the operator's command, and then stopped.
     HubDrain { hub: HubTarget },
-    /// The busiest connector process is killed. Its kernel and applications keep running.
-    ConnectorKill { disk: Disk },
+    /// The busiest connector process is killed, and its kernel and applications keep running. With a
+    /// `site`, the hosts of all its connectors lose power instead.
+    ConnectorKill { disk: Disk, site: Option<usize> },
     /// The busiest connector process is frozen.
     ConnectorPause,
     /// A new process takes over the busiest connector.

@@ -37,6 +37,10 @@ pub struct Scenario {
     pub hubs: Hubs,
     /// The connector pool; by default one connector per hub.
     pub connectors: Option<Connectors>,
+    /// The positions of the sites. With them, connector `i` is in site `i % hubs.sites`. Without, the
+    /// connectors have no site, and all sites are equally near.
+    #[serde(rename = "site", default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<Site>,
     /// Recorded pauses of the gateways' machines, and delays between them.
     pub noise: Option<Noise>,
     /// Link profiles by name.
@@ -137,6 +141,17 @@ pub struct Hubs {
     pub peer_rtt_ms: f64,
 }
 
+/// A point on a plane, in which the distance between two points is a round-trip time.
+pub type Position = [f64; 2];
+
+/// `[[site]]`
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Site {
+    /// Its distances from shops and from other sites add to `base_rtt_ms` and `app_rtt_ms`.
+    pub position_ms: Position,
+}
+
 /// `[connectors]`
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -216,6 +231,10 @@ pub struct ShopGroup {
     /// The number of flows per shop, by traffic name.
     #[serde(default)]
     pub flows: BTreeMap<String, usize>,
+    /// Two corners of the rectangle over which the shops are spread; by default that of all sites.
+    pub area_ms: Option<[Position; 2]>,
+    /// The group's site rule, as indices of sites.
+    pub prefer_sites: Option<Vec<usize>>,
     /// The clock error of each shop.
     pub clock: Option<Clock>,
     /// What each shop's configuration declares for the age bound.

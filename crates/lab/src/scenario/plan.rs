@@ -53,6 +53,8 @@ pub struct ShopPlan {
     pub uplinks: Range<usize>,
     /// Its indices in [`Plan::flows`].
     pub flows: Range<usize>,
+    /// The round-trip time to each site, beyond that of its uplinks.
+    pub site_rtts_ms: Vec<f64>,
     /// Its clock error.
     pub clock: Clock,
     /// What its configuration declares for the age bound.
@@ -210,17 +212,16 @@ impl Plan {
         (last_read_time + QUIET_TIME).clamp(deadline, deadline + MAX_EXTENSION)
     }
 
-    /// Returns the site of a hub.
-    pub fn get_hub_site(&self, hub: usize) -> usize {
-        hub % self.scenario.hubs.sites
-    }
-
-    /// Returns an uplink's round-trip time at `time`, with `extra_rtt_ms` and `app_rtt_ms`.
+    /// Returns an uplink's round-trip time at `time`, with `extra_rtt_ms`, `app_rtt_ms` and the
+    /// distance of the best site that works.
     pub fn get_base_rtt_ms(&self, uplink: usize, time: Timestamp) -> f64 {
         let uplink = &self.uplinks[uplink];
         let extra_ms =
             uplink.upstream.map(|index| self.upstreams[index].extra_rtt_ms.get_value(time));
-        uplink.base_rtt_ms.get_value(time) + extra_ms.unwrap_or(0.0) + self.scenario.hubs.app_rtt_ms
+        uplink.base_rtt_ms.get_value(time)
+            + extra_ms.unwrap_or(0.0)
+            + self.scenario.hubs.app_rtt_ms
+            + self.get_best_site_rtt_ms(uplink.shop, time)
     }
 
     fn add_group(&mut self, group: &ShopGroup, traces: &BTreeMap<PathBuf, Arc<[u32]>>) {
@@ -288,6 +289,7 @@ impl Plan {
                 group: group.group.clone(),
                 uplinks: first_uplink..self.uplinks.len(),
                 flows: first_flow..self.flows.len(),
+                site_rtts_ms: super::sites::draw_site_rtts(scenario, group, shop),
                 clock: group.clock.unwrap_or_default(),
                 declarations: group.declare.unwrap_or_default(),
             });
@@ -366,7 +368,11 @@ impl Plan {
                 }),
             }],
             FaultKind::HubDrain => vec![FaultAction::HubDrain { hub }],
-            FaultKind::ConnectorKill => vec![FaultAction::ConnectorKill { disk }],
+            FaultKind::SiteKill => vec![
+                FaultAction::HubKill { hub: HubTarget::Site(fault.site.unwrap_or(0)), disk },
+                FaultAction::ConnectorKill { disk, site: fault.site },
+            ],
+            FaultKind::ConnectorKill => vec![FaultAction::ConnectorKill { disk, site: None }],
             FaultKind::ConnectorPause => vec![FaultAction::ConnectorPause],
             FaultKind::PolicyPush => vec![FaultAction::PolicyPush {
                 version: fault.version.unwrap_or_default(),

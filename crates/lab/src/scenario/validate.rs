@@ -40,6 +40,8 @@ impl Scenario {
         self.validate_numbers("", "", &to_value(&Self { seed: 0, ..self.clone() })?)?;
         let cause = "must not exceed hubs.count";
         require(self.hubs.sites <= self.hubs.count, "hubs.sites", cause)?;
+        let cause = format!("expected {} tables, as in hubs.sites", self.hubs.sites);
+        require(self.sites.is_empty() || self.sites.len() == self.hubs.sites, "site", cause)?;
         let pool_size = self.connectors.map_or(0, |pool| pool.count).max(self.hubs.count);
         require(pool_size <= 250, "hubs.count", "at most 250 hubs and 250 connectors are allowed")?;
         let shop_count = self.count_shops(&None);
@@ -103,6 +105,7 @@ impl Scenario {
     fn get_allowed_range(&self, name: &str) -> RangeInclusive<f64> {
         match name {
             "min" | "max" | "by_ms" | "offset_ms" => -1e20..=1e20,
+            "position_ms" | "area_ms" => -1000.0..=1000.0,
             "length_factor" => 0.01..=100.0,
             "drift_ppm" => -10_000.0..=10_000.0,
             "at_s" | "start_s" | "stop_s" | "window_s" => 0.0 - self.run.warmup_s..=MAX_TIME_S,
@@ -149,6 +152,12 @@ impl Scenario {
             let mut upstream = uplink.upstream.iter();
             upstream.try_for_each(|name| require_name("upstream", name, self.upstreams.keys()))
         })?;
+        let has_positions = group.area_ms.is_none() || !self.sites.is_empty();
+        require(has_positions, "area_ms", "requires [[site]] tables")?;
+        let mut sites = group.prefer_sites.iter().flatten();
+        sites.try_for_each(|&site| {
+            self.require_hub("prefer_sites", Some(&HubTarget::Site(site)), 0.0)
+        })?;
         group.flows.keys().try_for_each(|name| require_name("flows", name, self.traffic.keys()))
     }
 
@@ -162,6 +171,7 @@ impl Scenario {
                 ("hub", "loss_pct mtu drop link connector direction for_s", "")
             }
             FaultKind::HubDrain => ("hub", "restart_after_s for_s", ""),
+            FaultKind::SiteKill => ("site", "disk restart_after_s for_s", ""),
             FaultKind::ConnectorKill => ("", "disk restart_after_s for_s", ""),
             FaultKind::ConnectorPause => ("", "for_s", ""),
             FaultKind::ConnectorUpgrade => ("", "", ""),
@@ -216,6 +226,12 @@ impl Scenario {
         fault.link.iter().try_for_each(|name| require_name("link", name, self.links.keys()))?;
         let mut traffic = fault.traffic.iter();
         traffic.try_for_each(|name| require_name("traffic", name, self.traffic.keys()))?;
+        require(
+            fault.site.is_none() || !self.sites.is_empty(),
+            "site",
+            "requires [[site]] tables",
+        )?;
+        self.require_hub("site", fault.site.map(HubTarget::Site).as_ref(), fault.at_s)?;
         self.require_hub("hub", fault.hub.as_ref(), fault.at_s)?;
         self.require_hub("via", fault.via.as_ref(), fault.at_s)
     }

@@ -76,7 +76,7 @@ impl Deployment {
         let policy_key = signing_key.derive_verifying_key();
         let mut policies = Vec::new();
         for spec in &plan.scenario.policies {
-            topology::set_policy_rules(&mut document, spec);
+            topology::set_policy_rules(&mut document, &plan, spec);
             let version = PolicyVersion(spec.version);
             let policy = SignedPolicy::sign(&signing_key, version, &document.to_toml());
             policy.verify(&policy_key).with_context(|| format!("policy version {version}"))?;

@@ -62,7 +62,7 @@ impl FaultInjector {
                 | FaultAction::ConnectorKill { .. }
                 | FaultAction::ShopRestart { .. } => {
                     node.stop(now);
-                    node.has_power &= target.role != Role::Hub;
+                    node.has_power &= target.role != Role::Hub && fault.kind != FaultKind::SiteKill;
                 }
                 FaultAction::HubPause { .. }
                 | FaultAction::ConnectorPause
@@ -122,6 +122,9 @@ impl FaultInjector {
         let (role, indices) = match (&fault.action, fault.action.get_failed_hubs()) {
             (FaultAction::HubClockStep { hub, .. }, _) | (_, Some(hub)) => {
                 (Role::Hub, self.resolve_hubs(world, hub, fault.label.as_deref()))
+            }
+            (FaultAction::ConnectorKill { site: Some(site), .. }, _) => {
+                (Role::Connector, world.plan.list_site_connectors(*site))
             }
             (
                 FaultAction::ConnectorKill { .. }

@@ -171,7 +171,8 @@ impl Interfaces {
                 };
                 let uplink = plan.shops[index].uplinks.start + socket;
                 let ends = [self.gateway, GatewayIndex { role: Role::Hub, index: hub }];
-                let time = arrival.time.max(plan.noise.get_arrival_time(ends, now));
+                let time = arrival.time.max(plan.noise.get_arrival_time(ends, now))
+                    + plan.get_site_delay(index, hub);
                 for packet in std::iter::repeat_n(packet, 1 + usize::from(arrival.is_duplicated)) {
                     outbox.access_packets.push((time, AccessPacket { uplink, hub, packet }));
                 }
@@ -248,7 +249,8 @@ impl Interfaces {
             let queue = &mut self.uplinks[socket].queues[Direction::Down as usize];
             let Ok(arrival) = queue.offer(time, packet.get_ip_size(), 0).result else { continue };
             let ends = [GatewayIndex { role: Role::Hub, index: hub }, self.gateway];
-            let time = arrival.time.max(plan.noise.get_arrival_time(ends, time));
+            let time = arrival.time.max(plan.noise.get_arrival_time(ends, time))
+                + plan.get_site_delay(self.gateway.index, hub);
             for packet in std::iter::repeat_n(packet, 1 + usize::from(arrival.is_duplicated)) {
                 inbox.push(time, Input::Downlink { socket, packet });
             }

@@ -34,7 +34,7 @@ impl ActiveFaults {
     pub(crate) fn insert(&mut self, index: usize, action: &FaultAction, targets: &[GatewayIndex]) {
         use FaultAction::*;
         let effect = match action {
-            HubKill { disk, .. } | ConnectorKill { disk } | ShopRestart { disk, .. } => {
+            HubKill { disk, .. } | ConnectorKill { disk, .. } | ShopRestart { disk, .. } => {
                 if *disk != Disk::Kept {
                     self.damaged_disks.extend(targets.iter().map(|&target| (target, *disk)));
                 }
@@ -84,8 +84,12 @@ mod tests {
     fn only_the_last_of_overlapping_faults_recovers_a_gateway() {
         let [first, second] = [0, 1].map(|index| GatewayIndex { role: Role::Connector, index });
         let mut faults = ActiveFaults::default();
-        faults.insert(0, &FaultAction::ConnectorKill { disk: Disk::Lost }, &[first]);
-        faults.insert(1, &FaultAction::ConnectorKill { disk: Disk::Kept }, &[first, second]);
+        faults.insert(0, &FaultAction::ConnectorKill { disk: Disk::Lost, site: None }, &[first]);
+        faults.insert(
+            1,
+            &FaultAction::ConnectorKill { disk: Disk::Kept, site: None },
+            &[first, second],
+        );
         faults.insert(2, &FaultAction::ConnectorPause, &[second]);
         faults.insert(3, &FaultAction::ConnectorPause, &[second]);
         assert_eq!(faults.remove(0), [(first, None)]);

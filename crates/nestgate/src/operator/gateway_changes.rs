@@ -15,6 +15,7 @@ struct GatewayEntry<'a> {
     role: Role,
     name: &'a str,
     key: PublicKey,
+    site: Option<&'a str>,
     hub: Option<&'a HubEntry>,
 }
 
@@ -34,6 +35,7 @@ pub(super) fn describe_gateway_changes(
         let action = match new.find_same_name(&old_entries) {
             None => "adds",
             Some(old) if old.key != new.key => "replaces the key of",
+            Some(_) if new.hub.is_none() => "changes the site of",
             Some(_) => "changes the addresses, site or workers of",
         };
         let note = last_versions.get(&new.key).map(|version| {
@@ -113,12 +115,14 @@ fn list_gateways(policy: &Policy) -> Vec<GatewayEntry<'_>> {
         role: Role::Hub,
         name: &hub.name,
         key: hub.key,
+        site: Some(&hub.site),
         hub: Some(hub),
     });
     let connectors = policy.connectors().iter().map(|connector| GatewayEntry {
         role: Role::Connector,
         name: &connector.name,
         key: connector.key,
+        site: connector.site.as_deref(),
         hub: None,
     });
     hubs.chain(connectors).collect()

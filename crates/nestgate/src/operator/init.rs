@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use ipnet::IpNet;
 use nestgate_control::config::{
     ConfigFile, ConnectorConfig, InterceptConfig, OperatorConfig, StoreConfig, generate_seed,
@@ -11,7 +11,8 @@ use nestgate_control::config::{
 use nestgate_control::deployment::Deployment;
 use nestgate_control::store::create_etcd_cluster;
 use nestgate_policy::{
-    HubAddress, MAX_SHOPS, MAX_WORKERS, PortRange, Protocol, Rule, Service, parse_prefix,
+    HubAddress, MAX_SHOPS, MAX_WORKERS, PortRange, Protocol, Rule, Service, is_same_name,
+    parse_prefix, validate_name,
 };
 use nestgate_wire::Class;
 
@@ -26,13 +27,17 @@ const EXAMPLE_FORWARD: &str = "tcp/127.0.0.1:8081=127.0.0.1:8080";
 pub(crate) struct InitArguments {
     /// The directory to create. It must be absent or empty.
     directory: PathBuf,
-    /// A hub's UDP address, with an IP address or a DNS name. Repeatable; hubs alternate between two sites.
+    /// A hub's UDP address, with an IP address or a DNS name. Repeatable.
     #[arg(long, value_name = "HOST:PORT", default_values = ["127.0.0.1:7000", "127.0.0.1:7100"])]
     hub: Vec<HubAddress>,
     /// A hub's address in the data centre, for connectors and for its status. Give one
     /// for each --hub, in the same order.
     #[arg(long, value_name = "IP")]
     private_ip: Vec<IpAddr>,
+    /// A hub's data centre. Give one for each --hub, in the same order; the connectors are then dealt
+    /// to these sites in turn. Default: hubs alternate between two sites, and connectors have none.
+    #[arg(long, value_name = "NAME")]
+    site: Vec<String>,
     /// The number of connectors.
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
@@ -75,7 +80,7 @@ enum NewGateway {
         /// Its address in the data centre, for connectors and for its status.
         #[arg(long, value_name = "IP")]
         private_ip: Option<IpAddr>,
-        /// Its failure domain.
+        /// Its data centre.
         #[arg(long)]
         site: String,
         /// The number of worker threads, on consecutive ports.
@@ -84,7 +89,12 @@ enum NewGateway {
         workers: u16,
     },
     /// Write a connector's directory beside the operator's configuration file.
-    Connector { name: String },
+    Connector {
+        name: String,
+        /// The site of the hubs beside it. Required if the other connectors of its service have one.
+        #[arg(long)]
+        site: Option<String>,
+    },
 }
 
 pub(super) fn create_deployment(arguments: &InitArguments) -> anyhow::Result<()> {
@@ -116,6 +126,9 @@ pub(super) fn create_deployment(arguments: &InitArguments) -> anyhow::Result<()>
         .chain(deployment.connectors.iter().map(|connector| &connector.gateway))
         .chain(deployment.shops.first().map(|shop| &shop.gateway));
     commands.extend(gateways.map(|it| format!("{} --config {}/config.toml &", it.role, it.name)));
+    if arguments.site.is_empty() && arguments.hub.len() > 2 {
+        eprintln!("warning: without --site, the hubs alternate between site-1 and site-2");
+    }
     print_line(format_args!("Wrote {}. To start it, run in that directory:", directory.display()))?;
     commands.iter().try_for_each(|command| print_line(format_args!("  nestgate {command}")))?;
     for forward in deployment.shops.iter().take(1).flat_map(|shop| &shop.forwards) {
@@ -139,11 +152,15 @@ pub(super) fn provision_gateway(arguments: &ProvisionArguments) -> anyhow::Resul
             nestgate_policy::validate_hub(&deployment.policy.hubs[0], "hub")?;
             name
         }
-        NewGateway::Connector { name } => {
+        NewGateway::Connector { name, site } => {
             // Without `[intercept]`, the shops that hash to it would lose ping and DNS.
             let first = ConnectorConfig::load(&deployment.get_config_path("connector-1"));
             deployment.add_connector(name).intercept =
                 first.map_or(Some(InterceptConfig::default()), |config| config.intercept);
+            site.iter()
+                .try_for_each(|site| validate_name(site))
+                .map_err(|it| anyhow!("--site: {it}"))?;
+            deployment.policy.connectors[0].site.clone_from(site);
             name
         }
     };
@@ -156,9 +173,15 @@ pub(super) fn provision_gateway(arguments: &ProvisionArguments) -> anyhow::Resul
 
 fn plan_deployment(arguments: &InitArguments) -> anyhow::Result<Deployment> {
     let mut deployment = Deployment::new(&arguments.directory, generate_seed());
+    let (site_count, hub_count) = (arguments.site.len(), arguments.hub.len());
+    ensure!(
+        site_count == 0 || site_count == hub_count,
+        "expected {hub_count} values of --site, one for each --hub, but got {site_count}"
+    );
     for (index, address) in arguments.hub.iter().enumerate() {
         ensure!(!arguments.hub[..index].contains(address), "--hub {address} is repeated");
-        let (name, site) = (format!("hub-{}", index + 1), format!("site-{}", index % 2 + 1));
+        let site = arguments.site.get(index).cloned().unwrap_or(format!("site-{}", index % 2 + 1));
+        let name = format!("hub-{}", index + 1);
         deployment.add_hub_with_names(&name, &site, vec![address.clone()], 1);
     }
     configure_hub_services(&mut deployment, &arguments.private_ip)?;
@@ -167,6 +190,16 @@ fn plan_deployment(arguments: &InitArguments) -> anyhow::Result<Deployment> {
         // Routed packets, such as ping and DNS, leave the tunnel through its TUN device.
         deployment.add_connector(name).intercept =
             (!arguments.shop.lan.is_empty()).then(InterceptConfig::default);
+    }
+    let mut sites = Vec::new();
+    for site in &arguments.site {
+        if !sites.iter().any(|known: &&String| is_same_name(known, site)) {
+            sites.push(site);
+        }
+    }
+    for (connector, site) in deployment.policy.connectors.iter_mut().zip(sites.into_iter().cycle())
+    {
+        connector.site = Some(site.clone());
     }
     let ShopArguments { lan, forward, .. } = &arguments.shop;
     ensure!(lan.is_empty() || !arguments.service.is_empty(), "--lan needs --service");

@@ -338,6 +338,7 @@ fn list_groups(policy: &Policy) -> BTreeSet<&str> {
         .chain(document.access_rules.iter().flat_map(|rule| &rule.groups))
         .chain(document.breakout_rules.iter().flat_map(|rule| &rule.groups))
         .chain(document.link_rules.iter().flat_map(|rule| &rule.groups))
+        .chain(document.site_rules.iter().flat_map(|rule| &rule.groups))
         .chain(document.uplinks.iter().flat_map(|entry| &entry.groups))
         .map(String::as_str)
         .collect()

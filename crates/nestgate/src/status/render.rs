@@ -41,6 +41,7 @@ pub(super) fn render_sample(
             ))
         });
         sections.extend([
+            render_site(&snapshot.workers[0]),
             render_sessions(snapshot),
             render_classes(snapshot, earlier),
             render_budgets(snapshot),
@@ -89,6 +90,14 @@ pub(super) fn describe_state(workers: &[Status]) -> &'static str {
     } else {
         "running"
     }
+}
+
+/// Empty unless the worker is a shop with several sites.
+fn render_site(Status { name, site, .. }: &Status) -> String {
+    let rows = site.iter().filter(|site| site.ranking.len() > 1).map(|site| {
+        vec![name.clone(), site.home.clone(), site.reason.to_string(), site.describe_ranking()]
+    });
+    render_table("GATEWAY|SITE|REASON|ORDER OF SITES", rows.collect())
 }
 
 fn render_problems<'a>(snapshots: impl Iterator<Item = &'a Snapshot>) -> String {

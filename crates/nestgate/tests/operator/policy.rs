@@ -83,6 +83,22 @@ fn provisioned_gateways_enter_the_policy() {
 }
 
 #[test]
+fn init_and_provision_put_hubs_and_connectors_into_sites() {
+    let hubs = ["north", "south", "east", "North"]
+        .map(|site| format!("--hub {} --site {site}", crate::fixture::allocate_address()));
+    let fixture = Fixture::new(&format!("--connectors 4 {}", hubs.join(" ")));
+    fixture
+        .append_to_file("policy.toml", &fixture.run_command("provision connector c5 --site east"));
+    let document: nestgate_policy::PolicyDocument =
+        nestgate_policy::parse_toml(&fixture.read_file("policy.toml")).unwrap();
+    assert!(document.hubs.iter().map(|hub| &hub.site).eq(["north", "south", "east", "North"]));
+    let sites = document.connectors.iter().flat_map(|connector| &connector.site);
+    assert!(sites.eq(["north", "south", "east", "north", "east"]));
+    fixture.run_command("policy push policy.toml");
+    fixture.assert_output("init new --site north", 2, "expected 2 values of --site");
+}
+
+#[test]
 fn init_writes_nothing_after_an_error() {
     let fixture = Fixture::new("");
     fixture.assert_output("init .", 2, "is not empty");

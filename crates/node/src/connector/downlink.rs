@@ -92,6 +92,7 @@ impl LegReceiver<'_> {
                 }
                 message @ (Message::PoolMembers(..)
                 | Message::PoolRelay { .. }
+                | Message::SiteOrder { .. }
                 | Message::ConnectorExited { .. }
                 | Message::PolicyPart { .. }) => {
                     self.pool_messages.push(message);

@@ -1,6 +1,7 @@
 //! A connector's tunnels to the workers of its hubs.
 
 use std::ops::ControlFlow::{Break, Continue};
+use std::time::Duration;
 
 use nestgate_policy::HubEntry;
 use nestgate_tunnel::Path;
@@ -11,7 +12,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use crate::dialer::{Dialer, LocalIdentity};
-use crate::hub::get_leg_keepalive;
+use crate::leg_keepalive::set_keepalive;
 use crate::message::Message;
 use crate::overload::LegLimiter;
 use crate::work_queue::WorkQueue;
@@ -24,8 +25,8 @@ pub(super) struct Leg {
     pub(super) worker_count: u16,
     pub(super) condition: LegCondition,
     pub(super) limiter: LegLimiter,
-    /// Whether no session sends through it.
-    pub(super) is_unused: bool,
+    /// The time between pings while no session sends through it; `None` otherwise.
+    pub(super) unused_keepalive: Option<Duration>,
 }
 
 /// What a leg adds to the signals of its shops.
@@ -45,7 +46,7 @@ impl Leg {
     pub(super) fn update_condition(&mut self) -> bool {
         let previous = self.condition;
         self.condition = self.dialer.get_path_mut(0).map_or_else(LegCondition::default, |path| {
-            path.set_keepalive(get_leg_keepalive(self.is_unused));
+            set_keepalive(path, self.unused_keepalive);
             let (base_rtt, queue_delay) =
                 (path.get_base_rtt().as_secs_f32(), path.get_congestion_delay().as_secs_f32());
             LegCondition {
@@ -101,7 +102,7 @@ impl LegTable {
                     worker_count: hub.workers,
                     condition: LegCondition::default(),
                     limiter: LegLimiter::default(),
-                    is_unused: false,
+                    unused_keepalive: None,
                 }));
             }
         }
@@ -142,10 +143,24 @@ impl LegTable {
     }
 
     /// Takes the index of each session's leg.
-    pub(super) fn mark_unused_legs(&mut self, used_indexes: impl Iterator<Item = usize>) {
-        self.legs.iter_mut().for_each(|(_, leg)| leg.is_unused = true);
+    pub(super) fn mark_unused_legs(
+        &mut self,
+        keepalive: Duration,
+        used_indexes: impl Iterator<Item = usize>,
+    ) {
+        self.legs.iter_mut().for_each(|(_, leg)| leg.unused_keepalive = Some(keepalive));
         for index in used_indexes {
-            self.legs.get_mut(index).into_iter().for_each(|leg| leg.is_unused = false);
+            self.legs.get_mut(index).into_iter().for_each(|leg| leg.unused_keepalive = None);
+        }
+    }
+
+    /// Pings the unused legs that seem to work.
+    pub(super) fn ping_unused_legs(&mut self) {
+        for (index, leg) in &mut self.legs {
+            if leg.unused_keepalive.is_some() && leg.condition.is_up {
+                leg.dialer.get_path_mut(0).into_iter().for_each(Path::send_ping);
+                self.work_queue.mark_ready(index);
+            }
         }
     }
 

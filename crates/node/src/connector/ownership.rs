@@ -42,6 +42,9 @@ use crate::{Event, PacketHeaders, PoolHop, PoolPacket, ReceivedPacket, select_wo
 const ROUTED_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Ends a loop between connectors that disagree on the owner.
 const MAX_HOP_COUNT: u8 = 8;
+/// Connectors learn a shop's order of sites at different times. After this many hops, all use the
+/// hash alone, on which they agree.
+const MAX_SITE_HOP_COUNT: u8 = 3;
 /// The bytes of a held packet that an upgrade hands over: a whole reset, or the quote of an error.
 const MAX_EXPORTED_LENGTH: usize = 120;
 
@@ -208,7 +211,7 @@ impl Connector {
         let (headers, own_claim) = (key.build_headers(0), Claim::default());
         let attempt =
             LookupAttempt { key, headers, shop, own_claim, started_at, is_from_host: false };
-        let verdict = self.decide_lookup(now, &attempt);
+        let verdict = self.decide_lookup(now, &attempt, false);
         let lookups = &mut self.ownership.as_mut()?.lookups;
         if verdict == Ok(Verdict::Wait) && !attempt.has_expired(now) {
             lookups.open_lookup(now, key).ok()?.started_at = Some(started_at);
@@ -313,7 +316,9 @@ impl Connector {
             }
             match ownership.find_known_owner(now, attempt) {
                 Some(owner) => Verdict::Remote(owner),
-                None => self.decide_lookup(now, attempt).or(Err(DropCause::NoRoute))?,
+                None => self
+                    .decide_lookup(now, attempt, packet.hop.count < MAX_SITE_HOP_COUNT)
+                    .or(Err(DropCause::NoRoute))?,
             }
         };
         let ownership = self.ownership.as_mut().ok_or(DropCause::NoRoute)?;
@@ -344,10 +349,12 @@ impl Connector {
     }
 
     /// Selects the owner from the answers so far. For [`Verdict::Wait`], it asks for the missing ones.
+    /// A tie between two connectors that both decide needs the same order at both, so no `uses_sites`.
     fn decide_lookup(
         &mut self,
         now: Timestamp,
         attempt: &LookupAttempt,
+        uses_sites: bool,
     ) -> Result<Verdict, DropCause> {
         let LookupAttempt { key, shop, ref headers, .. } = *attempt;
         let ownership = self.ownership.as_mut().ok_or(DropCause::NoRoute)?;
@@ -356,8 +363,10 @@ impl Connector {
             && let Some(record) = roster.get(shop)
         {
             let policy = policy.select_for_shop(shop);
+            let sites = ownership.control.site_orders.get(&shop).filter(|_| uses_sites);
+            let sites = sites.cloned().unwrap_or_default();
             let candidates =
-                ownership.orders.list_candidates(policy, roster, (shop, record), headers);
+                ownership.orders.list_candidates(policy, roster, (shop, record), &sites, headers);
             respondents = ownership.list_respondents(now, attempt, &candidates);
             let (own_id, is_complete) =
                 (ownership.pool.get_id(), ownership.pool.knows_all_connectors(now));

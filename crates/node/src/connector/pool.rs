@@ -32,11 +32,10 @@ use self::receipts::{LinkReceipts, UnconfirmedPackets};
 use super::ownership::LookupAnswer;
 use crate::claim::{Claim, LookupRequest, Question};
 use crate::dialer::{Dialer, LocalIdentity};
+use crate::leg_keepalive::{UNUSED_KEEPALIVE, compute_unused_keepalive, set_keepalive};
 use crate::message::{Message, PoolMember};
 use crate::{Event, PoolHop, ReceivedPacket, Transmit, select_worker};
 
-/// The time between pings on an idle tunnel. A busy one detects a failure within about 100 ms.
-const KEEPALIVE: Duration = Duration::from_millis(500);
 /// The addresses kept per worker. Hubs in different networks see different ones.
 const MAX_ADDRESSES: usize = 4;
 /// A tunnel that is down for this long, while hubs report its worker, is logged.
@@ -64,6 +63,8 @@ pub(super) struct Pool {
     connectors: FxHashMap<GatewayId, ConnectorEntry>,
     /// Whether flows between shops are possible. Those cross from any worker to any other.
     has_shop_to_shop_rules: bool,
+    /// The time between pings on an idle tunnel. A busy one detects a failure within about 100 ms.
+    keepalive: Duration,
     /// The direct ones first.
     links: Vec<Link>,
     /// Whether any of `links` may have something to send, or a new timeout.
@@ -79,6 +80,7 @@ pub(super) struct Pool {
     outdated_until: Timestamp,
     /// The lowest and the highest source port of this worker's connections.
     pub(super) source_ports: (u16, u16),
+    announced_source_ports: (u16, u16),
     /// The answers to this worker's lookups. The owner empties it after each packet.
     pub(super) answers: Vec<LookupAnswer>,
     /// The `ConnectorAlive` messages to forward. The owner empties it likewise.
@@ -124,6 +126,7 @@ impl Pool {
             id: identity.key.derive_public_key().derive_id(),
             connectors: FxHashMap::default(),
             has_shop_to_shop_rules: false,
+            keepalive: UNUSED_KEEPALIVE.start,
             links: Vec::new(),
             has_work: false,
             timeout: Timestamp::MAX,
@@ -134,6 +137,7 @@ impl Pool {
             members: Members::new(now),
             outdated_until: Timestamp::ZERO,
             source_ports: (1, u16::MAX),
+            announced_source_ports: (1, u16::MAX),
             answers: Vec::new(),
             alive_reports: Vec::new(),
             restarted: FxHashSet::default(),
@@ -166,6 +170,7 @@ impl Pool {
         self.has_shop_to_shop_rules = rules.any(|rule| {
             rule.action == Action::Allow && !rule.from.is_empty() && !rule.to.is_empty()
         });
+        self.keepalive = compute_unused_keepalive(Some(policy));
         self.outdated_until = Timestamp::ZERO;
         self.members.retain_connectors(|id| self.connectors.contains_key(id));
         self.links.retain(|link| self.connectors.contains_key(&link.dialer.hub));
@@ -306,6 +311,15 @@ impl Pool {
         }
     }
 
+    /// Pings the working tunnels to the selected connectors, which may have failed.
+    pub(super) fn ping_members(&mut self, is_selected: impl Fn(GatewayId) -> bool) {
+        for link in self.links.iter_mut().filter(|it| it.is_usable() && is_selected(it.dialer.hub))
+        {
+            link.dialer.get_path_mut(0).into_iter().for_each(|path| path.send_ping());
+            self.has_work = true;
+        }
+    }
+
     pub(super) fn send_answer(&mut self, request: LookupRequest, claim: Claim) {
         self.inbound[usize::from(request.is_relayed)].send_answer(request, claim);
     }
@@ -426,7 +440,10 @@ impl Pool {
             }
         })?;
         *warning_at = now + WARNING_DELAY;
-        dialer.get_path_mut(0).into_iter().for_each(|path| path.set_keepalive(KEEPALIVE));
+        dialer
+            .get_path_mut(0)
+            .into_iter()
+            .for_each(|path| set_keepalive(path, Some(self.keepalive)));
         Ok(())
     }
 
@@ -445,12 +462,25 @@ impl Pool {
             events.push_back(Event::PacketUndelivered { quote });
         }
         self.inbound.iter_mut().for_each(|inbound| inbound.advance(now, &self.connectors));
+        if std::mem::replace(&mut self.announced_source_ports, self.source_ports)
+            != self.source_ports
+        {
+            self.inbound.iter_mut().for_each(|inbound| inbound.restart_clocks(now));
+        }
         self.has_work |= now >= self.timeout;
         for link in self.links.iter_mut().take_while(|_| self.has_work) {
-            if link.dialer.handle_timeout(now, identity, &mut self.rng) && !link.dialer.is_working()
-            {
+            let was_responsive = link.dialer.get_path(0).is_some_and(|path| !path.is_suspect());
+            if !link.dialer.handle_timeout(now, identity, &mut self.rng) {
+                continue;
+            }
+            if was_responsive {
+                self.members.record_silence(now, link.dialer.hub, link.worker_index);
+            }
+            if !link.dialer.is_working() {
                 // The next answer can come from another process, with another clock.
                 link.clock = None;
+                let path = link.dialer.get_path_mut(0);
+                path.into_iter().for_each(|path| set_keepalive(path, Some(self.keepalive)));
             }
         }
     }

@@ -5,6 +5,7 @@ mod slow_members;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use nestgate_cluster::SiteOrder;
 use nestgate_wire::{DropCause, GatewayId, Timestamp};
 
 use self::slow_members::SlowMembers;
@@ -34,6 +35,10 @@ pub(super) struct PoolControl {
     /// For each silent connector, by how much it had lowered its routes' metrics. Its routes remain
     /// when a policy removes it.
     pub(super) frozen_undercuts: BTreeMap<GatewayId, u8>,
+    /// How the shops order the sites, whether the driver lacks a change, and when it was last told.
+    pub(super) site_orders: BTreeMap<GatewayId, SiteOrder>,
+    has_new_site_order: bool,
+    reported_at: Timestamp,
     /// What is reachable, since when that has been so, and what the driver was last told.
     reachability: Reachability,
     changed_at: Option<Timestamp>,
@@ -65,7 +70,7 @@ impl Connector {
             control.frozen_undercuts.values().max().map_or(0, |it| it.saturating_add(1));
         let LocalIdentity { worker_index, run_id, .. } = self.identity;
         let mut reachability =
-            Reachability { worker_index, has_hub, min_undercut, connectors, attached_shops: None };
+            Reachability { worker_index, has_hub, min_undercut, connectors, ..Default::default() };
         let is_failed = |id: &_| *id != pool.get_id() && !reachability.connectors.contains(id);
         let failed_count = pool.iter_connectors().filter(is_failed).count();
         let mut depth = min_undercut.max(failed_count.try_into().unwrap_or(u8::MAX));
@@ -89,15 +94,27 @@ impl Connector {
             pool.send_to_all(&Message::ConnectorAlive { connector, worker_index, run_id, hub });
         }
         if control.reachability != reachability {
+            // The rest of a lost connector's site may have failed with it.
+            if !reachability.connectors.is_superset(&control.reachability.connectors) {
+                self.hubs.ping_unused_legs();
+                pool.ping_members(|_| true);
+            }
             control.reachability = reachability.clone();
             control.changed_at = None;
         }
         let is_stable = now - *control.changed_at.get_or_insert(now) >= ROUTE_HOLD_TIME;
         let is_outdated = control.reported.as_ref() != Some(&reachability);
         control.outdated_at = is_outdated.then(|| control.outdated_at.unwrap_or(now));
-        if control.outdated_at.take_if(|at| is_stable || now - *at >= MAX_ROUTE_HOLD_TIME).is_some()
-        {
+        let is_due =
+            control.outdated_at.take_if(|at| is_stable || now - *at >= MAX_ROUTE_HOLD_TIME);
+        // Shops that change their sites must not delay the routes of a failure.
+        let is_order_due = control.has_new_site_order
+            && !is_outdated
+            && now - control.reported_at >= QUERY_INTERVAL;
+        if is_due.is_some() || is_order_due {
             control.reported = Some(reachability.clone());
+            (control.reported_at, control.has_new_site_order) = (now, false);
+            reachability.site_orders = control.site_orders.clone();
             self.sessions.events.push_back(Event::Reachability(reachability));
         }
         if has_hub && control.answered_at.is_none_or(|time| now - time >= QUERY_INTERVAL) {
@@ -144,7 +161,7 @@ impl Connector {
         }
     }
 
-    /// Takes a `PoolMembers`, `PoolRelay`, `ConnectorExited` or `PolicyPart` message from `leg`.
+    /// Takes a message from `leg` that concerns the pool.
     pub(super) fn handle_pool_message(
         &mut self,
         now: Timestamp,
@@ -155,6 +172,7 @@ impl Connector {
         let Some(ownership) = &mut self.ownership else { return Ok(()) };
         match message {
             Message::PoolMembers(members, newest_version, mut slow_bits, undercuts) => {
+                ownership.pool.ping_members(|id| undercuts.iter().any(|silent| silent.0 == id));
                 let own_id = ownership.pool.get_id();
                 let is_other =
                     |id| id != own_id && ownership.pool.iter_connectors().any(|it| it == id);
@@ -165,7 +183,9 @@ impl Connector {
                 if Some(newest_version) > self.policy.get_version() {
                     ownership.pool.mark_outdated(now);
                 }
-                ownership.control.answered_at = Some(now);
+                if !members.is_empty() {
+                    ownership.control.answered_at = Some(now);
+                }
                 for member @ PoolMember { id: connector, worker_index, .. } in members {
                     let slow_members = &mut ownership.control.slow_members;
                     slow_members.record_report(now, (connector, worker_index), slow_bits & 1 == 1);
@@ -183,6 +203,16 @@ impl Connector {
             Message::PoolRelay { connector, worker_index, mut packet } => {
                 let remote = RelayAddress { connector, worker_index, leg }.encode();
                 self.handle_pool_packet(now, ReceivedPacket::new(now, 0, remote, &mut packet))
+            }
+            Message::SiteOrder { order, shops } => {
+                let (control, roster) = (&mut ownership.control, self.policy.roster.as_ref());
+                for shop in
+                    shops.into_iter().filter(|&id| roster.is_some_and(|it| it.get(id).is_some()))
+                {
+                    let previous = control.site_orders.insert(shop, order.clone());
+                    control.has_new_site_order |= previous.unwrap_or_default() != order;
+                }
+                Ok(())
             }
             Message::ConnectorExited { connector, run_id } => {
                 ownership.pool.record_exit(connector, run_id);

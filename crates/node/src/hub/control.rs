@@ -5,7 +5,8 @@ use std::time::Duration;
 use nestgate_tunnel::{MAX_NORMAL_PAUSE, Path};
 use nestgate_wire::{GatewayId, PolicyVersion, Timestamp};
 
-use super::{Confirmation, Hub, LEG_KEEPALIVE, ShopState};
+use super::{Confirmation, Hub, ShopState};
+use crate::leg_keepalive::USED_KEEPALIVE;
 use crate::message::{
     Answer, Bottleneck, ConnectorReport, ConnectorState, MAX_CONNECTORS_PER_MESSAGE,
     MAX_POOL_MEMBERS, MAX_WATCHED_CONNECTORS, Message, OVERLOAD_REPORT_LIFETIME, PoolMember, Query,
@@ -96,6 +97,7 @@ impl Hub {
             Message::RouteUndercut { depth } => leg.state.undercut = Some((depth, now)),
             Message::PoolQuery => {
                 self.send_pool_members(index);
+                self.send_site_orders(now, &[index], |_| true);
                 self.send_frozen_undercuts(index);
                 self.announce_exits(&self.connectors.table.list_indexes(), &[index]);
             }
@@ -170,6 +172,7 @@ impl Hub {
 
     /// Tells the shops that watch a connector if its state has changed.
     pub(super) fn update_connector_state(&mut self, now: Timestamp, index: usize) {
+        self.connectors.update_keepalive(index);
         let leg = &mut self.connectors.table.peers[index];
         let path = leg.tunnel.get_path(0);
         let state = match (path.is_some_and(Path::is_up), leg.state.is_draining) {
@@ -181,7 +184,8 @@ impl Hub {
         {
             leg.state.exit.record_change(now, path);
         }
-        if std::mem::replace(&mut leg.state.state, state) != state {
+        let previous = std::mem::replace(&mut leg.state.state, state);
+        if previous != state {
             tracing::info!(connector = leg.name, ?state, "connector state changed");
             let key = leg.key;
             let worker_count = leg.tunnel.get_handshake_parameters().1.worker_count;
@@ -190,6 +194,15 @@ impl Hub {
                     && query.connectors.iter().any(|watched| watched.0 == key.id)
             });
             self.announce_exits(&[index], &self.connectors.table.list_indexes());
+            if previous.is_reachable() && !state.is_reachable() {
+                self.connectors.ping_unused_legs();
+                // The other connectors then ping this one, and their routes follow.
+                for other in self.connectors.table.list_indexes() {
+                    if self.connectors.table.peers[other].state.state.is_reachable() {
+                        self.send_frozen_undercuts(other);
+                    }
+                }
+            }
         }
     }
 
@@ -291,8 +304,10 @@ impl Hub {
         state.shares.set_connectors(
             query.connectors.iter().filter(|watched| watched.1).map(|watched| watched.0),
         );
+        state.record_site_order(now, &query);
         state.query = query;
         state.has_unconfirmed_announcement = false;
+        self.mark_used_legs(now, index);
         self.send_answer(now, index, path);
         self.invite_to_previous_sessions(index);
         self.send_hub_role(index);
@@ -364,7 +379,7 @@ impl Hub {
             // A standby must not claim a connector that the active hub has just found silent.
             let is_suspect = state.query.attach_counter.is_none()
                 && path.is_up()
-                && path.get_overdue_duration(now) > MAX_NORMAL_PAUSE - LEG_KEEPALIVE;
+                && path.get_overdue_duration(now) > MAX_NORMAL_PAUSE - USED_KEEPALIVE;
             Some(ConnectorReport {
                 id,
                 state: if is_suspect { ConnectorState::Silent } else { leg.state.state },
@@ -399,6 +414,7 @@ impl Hub {
             is_stalling: self.stalls.is_stalling(),
             accepts_events: true,
             stall_count: self.stalls.get_count(),
+            is_unverified: self.connectors.has_unverified_leg(shop.key, state),
             inventory_version: self.policy.roster.as_ref().map(|it| it.version).unwrap_or_default(),
         }
     }

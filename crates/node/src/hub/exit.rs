@@ -11,6 +11,7 @@ use nestgate_wire::Timestamp;
 
 use super::Hub;
 use crate::Liveness;
+use crate::leg_keepalive::UNUSED_KEEPALIVE;
 use crate::message::{ConnectorState, Message};
 
 /// A running connector pings a failed path three times within this.
@@ -23,6 +24,8 @@ const REDIAL_TIME: Duration = Duration::from_secs(15);
 pub(super) struct ExitDetector {
     /// The first error since the connector last acknowledged a packet.
     rejected_at: Option<Timestamp>,
+    /// How much rarer than in a small deployment the connector's pings were at that error.
+    extra_silence: Duration,
     /// When another connector last reported that this one runs.
     pub(super) alive_at: Timestamp,
     liveness: Liveness,
@@ -33,8 +36,17 @@ pub(super) struct ExitDetector {
 }
 
 impl ExitDetector {
-    pub(super) fn record_error(&mut self, now: Timestamp, path: &Path) {
-        self.rejected_at = self.get_rejection_time(path).or(Some(now));
+    pub(super) fn record_error(
+        &mut self,
+        now: Timestamp,
+        path: &Path,
+        unused_keepalive: Option<Duration>,
+    ) {
+        if self.get_rejection_time(path).is_none() {
+            self.rejected_at = Some(now);
+            self.extra_silence =
+                unused_keepalive.unwrap_or_default().saturating_sub(UNUSED_KEEPALIVE.start);
+        }
     }
 
     /// Records that the connector's `path` has begun or ceased to work.
@@ -60,16 +72,19 @@ impl ExitDetector {
         };
         let received_at =
             path.get_receive_time().unwrap_or_default().max(self.alive_at).max(rejected_at);
+        let has_ended = self.liveness == Liveness::Ended;
+        let timeout =
+            CONFIRMATION_TIME + if has_ended { Duration::ZERO } else { self.extra_silence };
         let can_have_exited = match self.liveness {
             // The fault that has ended the connection may be the one that causes the errors.
             Liveness::Lost if !self.is_tcp_blocked(path.get_progress_time()) => false,
             // Once the connector has outlived the first error, a later pause is no exit either.
-            Liveness::Unknown | Liveness::Lost => received_at - rejected_at < CONFIRMATION_TIME,
+            Liveness::Unknown | Liveness::Lost => received_at - rejected_at < timeout,
             Liveness::Running => false,
             Liveness::Ended => true,
         };
         // After an upgrade, the successor replaces the tunnel within this time.
-        if can_have_exited && now - received_at >= CONFIRMATION_TIME {
+        if can_have_exited && now - received_at >= timeout {
             ConnectorState::Exited
         } else {
             ConnectorState::Rejecting

@@ -41,7 +41,7 @@ impl Hub {
     }
 }
 
-fn is_path_late(path: &Path) -> bool {
+pub(super) fn is_path_late(path: &Path) -> bool {
     path.is_suspect() || path.get_congestion_delay() > MAX_ADDED_DELAY
 }
 

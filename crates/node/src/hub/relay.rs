@@ -7,7 +7,7 @@ use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::DataHeader;
 use nestgate_wire::{Class, DropCause, GatewayId, LinkKind, MAX_PATHS, PathSignal, Timestamp};
 
-use super::{ConnectorKey, ConnectorTable, Hub, ShopState, get_leg_keepalive};
+use super::{ConnectorKey, ConnectorTable, Hub, ShopState};
 use crate::message::{DownlinkSignal, Message, Uplink};
 use crate::{ReceivedPacket, select_worker};
 
@@ -117,9 +117,6 @@ impl Hub {
             };
             result.unwrap_or_else(|cause| self.drops.record(cause));
         })?;
-        if let Some(path) = leg.tunnel.get_path_mut(0) {
-            path.set_keepalive(get_leg_keepalive(leg.state.is_unused));
-        }
         for message in messages {
             match message {
                 Message::InputDelay { micros } => {
@@ -145,7 +142,7 @@ impl Hub {
         let table = &mut self.connectors.table;
         for (index, leg) in &mut table.peers {
             if let Some(path) = leg.tunnel.get_path_mut(0) {
-                leg.state.limiter.update(now, sample, path);
+                leg.state.limiter.update(now, sample, path, leg.state.unused_keepalive.is_none());
                 table.work_queue.set_timer(index, path.poll_timeout());
             }
         }

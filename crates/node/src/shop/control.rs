@@ -12,7 +12,6 @@ use super::hub_link::{HubState, SessionConnector};
 use super::hub_routes::compare_routes;
 use super::keepalive::{Activity, Schedule};
 use super::secondary::set_attachment;
-use super::services::iter_preferred_connectors;
 use crate::Event;
 use crate::edge::SESSION_TIMEOUT;
 use crate::message::{
@@ -42,9 +41,13 @@ impl Shop {
         if self.activity == Activity::Idle {
             self.idle_at = now;
         }
+        self.update_placement(now);
         self.poll_hubs(now);
         self.update_uplinks(now);
-        self.apply_new_policies(now);
+        let is_cell_pending = self.is_cell_pending(now);
+        if !is_cell_pending {
+            self.apply_new_policies(now);
+        }
         let active = self.get_active_hub();
         let test_at = self.test_hubs(now);
         let connectors = self.list_session_connectors(now);
@@ -53,8 +56,9 @@ impl Shop {
         let dial_at = self.hubs.update_links(now, active, &mut self.rng);
         self.search_needed_connectors(now);
         self.search_unmetered_hub(now);
-        if let Some(switch) =
-            self.failover.select_hub(now, &mut self.hubs, active, &connectors, &mut self.rng)
+        if !is_cell_pending
+            && let Some(switch) =
+                self.failover.select_hub(now, &mut self.hubs, active, &connectors, &mut self.rng)
         {
             self.switch_hub(now, &switch);
         }
@@ -196,8 +200,10 @@ impl Shop {
             let [old, new] = [known, &answer].map(|it| it.connectors.iter().map(get_state));
             known.query_number == answer.query_number && !old.eq(new)
         });
+        if !answer.is_unverified {
+            link.answered_at = now;
+        }
         link.answer = Some(answer);
-        link.answered_at = now;
         if is_active && is_decisive && self.attachment.is_some() {
             let links = &mut self.hubs.links;
             links[position].needs_query |= self.services.update(now, &links[position], links);
@@ -227,14 +233,11 @@ impl Shop {
     /// Applies the policy in force with the present profile.
     fn apply_policy(&mut self, now: Timestamp) {
         self.plan_uplinks(now);
+        self.update_placement(now);
+        self.order_connectors();
         let (Some(policy), Some(profile)) = (self.policy.get_policy(), &self.profile) else {
             return;
         };
-        if self.policy.get_version().is_some() {
-            self.hubs.set_policy_hubs(policy.hubs());
-        }
-        let connected: Vec<_> = self.sessions.peers.iter().map(|(_, peer)| peer.id).collect();
-        self.services.set_policy(self.id, policy, &profile.group, &connected);
         self.sessions.peers.iter_mut().for_each(|(_, peer)| peer.shop.clone_from(profile));
         self.sessions.staged_link_kinds =
             [policy, policy.get_stable().unwrap_or(policy)].map(|text| {
@@ -243,7 +246,6 @@ impl Shop {
             });
         self.sessions.set_policy(now, policy.clone());
         self.policy.announce_policy(Some(&profile.group), &mut self.sessions.events);
-        self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
     }
 
     pub(super) fn switch_hub(&mut self, now: Timestamp, &Switch { hub, graceful }: &Switch) {
@@ -387,17 +389,28 @@ impl Shop {
         let mut connectors: Vec<_> =
             peers.map(|(_, peer)| (peer.id, Some(peer.state.get_hub(active)))).collect();
         // A handshake waits for the hub's report, so asking early saves a starting shop one RTT.
-        let unconfirmed =
-            self.policy.get_newest_policy().filter(|_| self.policy.get_policy().is_none());
-        let expected =
-            unconfirmed.into_iter().flat_map(|it| iter_preferred_connectors(self.id, it));
+        let expected = self.list_expected_connectors();
         let polled = self.iter_polled_connectors(now);
-        for watched in self.services.iter_watched().chain(expected).chain(polled) {
+        for watched in self
+            .services
+            .iter_watched()
+            .chain(expected)
+            .chain(polled)
+            .chain(self.placement.iter_watched_connectors())
+        {
             if connectors.iter().all(|known| known.0 != watched) {
                 connectors.push((watched, None));
             }
         }
         connectors.truncate(MAX_WATCHED_CONNECTORS);
+        let active_link = active.and_then(|hub| self.hubs.find_link(hub));
+        let is_routine = self.sessions.peers.iter().all(|(_, peer)| {
+            peer.state.secondary.is_some()
+                || active_link.is_none_or(|link| {
+                    link.can_reach(peer.id)
+                        || (link.find_report(peer.id).is_none() && !link.has_current_answer())
+                })
+        });
         let mut is_waiting = false;
         let schedule = Schedule::new(
             self.activity,
@@ -452,6 +465,10 @@ impl Shop {
                     acknowledged_version: self.policy.get_acknowledged_version(),
                     nonce: (!self.policy.is_confirmed()).then_some(self.nonce),
                     profile_hash: self.profile_hash,
+                    is_routine,
+                    site_order: attachment
+                        .map(|_| self.placement.get_announced_order())
+                        .unwrap_or_default(),
                     is_secondary: attachment.is_none() && attach_counter.is_some(),
                 };
                 if is_urgent {

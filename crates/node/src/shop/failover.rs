@@ -9,6 +9,7 @@ mod tests;
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use nestgate_cluster::{MOVE_DELAY, RETURN_DELAY};
 use nestgate_proxy::LONG_RTT;
 use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::{Class, GatewayId, MAX_PATHS, MAX_REALTIME_DELAY, Timestamp};
@@ -37,10 +38,9 @@ const EARLY_PING_COUNT: f64 = 5.0;
 /// An uplink is equivalent to another if its base RTT is within this.
 const RTT_TOLERANCE: Duration = Duration::from_millis(10);
 /// At the start, a more preferred hub may take this much longer to answer than another.
-const START_WAIT: Duration = Duration::from_millis(300);
-/// Shops leave a draining hub within this time, and return to a preferred one within this range.
+pub(super) const START_WAIT: Duration = Duration::from_millis(300);
+/// Shops leave a draining hub within this time.
 const DRAIN_SPREAD: Duration = Duration::from_secs(2);
-const RETURN_DELAY: std::ops::Range<Duration> = Duration::from_secs(10)..Duration::from_secs(60);
 
 /// Shops leave an impaired hub within this time: one voice interval, as they leave a crashed one.
 const IMPAIRMENT_SPREAD: Duration = Duration::from_millis(20);
@@ -148,6 +148,12 @@ impl Failover {
     /// Keeps the active hub until `time`, unless it fails, drains or is impaired.
     pub(super) fn postpone_moves(&mut self, time: Timestamp) {
         self.postponed_until = time;
+    }
+
+    /// Skips the random delay of the move to the most preferred hub with capacity.
+    pub(super) fn move_to_first_hub(&mut self, now: Timestamp, links: &[HubLink]) {
+        let first = links.iter().find(|link| link.get_state() == HubState::Up);
+        self.planned = first.map(|link| (link.dialer.hub, now));
     }
 
     /// When a voluntary move is due.
@@ -381,7 +387,7 @@ impl Failover {
             state if state == HubState::Impaired || active_link.impairment_record.is_some() => {
                 (HubState::Full, links.len(), Duration::ZERO..IMPAIRMENT_SPREAD)
             }
-            HubState::Full => (HubState::Up, links.len(), super::rebalance::MOVE_DELAY),
+            HubState::Full => (HubState::Up, links.len(), MOVE_DELAY),
             _ => (HubState::Up, active, RETURN_DELAY),
         };
         let has_all_uplinks = |link: &HubLink| {
@@ -447,12 +453,13 @@ fn send_probes(links: &mut [HubLink], active: usize, uplink: usize, includes_met
 
 fn choose_first_hub(now: Timestamp, links: &[HubLink]) -> Option<GatewayId> {
     let position = links.iter().position(HubLink::is_healthy)?;
+    let first = &links[position];
+    let dial_time = 2 * first.get_fastest_rtt().unwrap_or_default();
     let is_awaited = |link: &HubLink| {
-        link.answer.is_none() && link.dialled_at + START_WAIT > links[position].dialled_at
+        link.answer.is_none()
+            && now < first.get_change_time().max(link.dialled_at + dial_time) + START_WAIT
     };
-    (!links[..position].iter().any(is_awaited)
-        || now - links[position].get_change_time() >= START_WAIT)
-        .then_some(links[position].dialer.hub)
+    (!links[..position].iter().any(is_awaited)).then_some(first.dialer.hub)
 }
 
 /// The candidate with the best rank, and of those the most preferred.

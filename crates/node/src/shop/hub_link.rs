@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nestgate_cluster::{LoadHistory, SiteId};
 use nestgate_policy::HubEntry;
 use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::{GatewayId, Impairment, MAX_PATHS, Role, Timestamp};
 use rand::rngs::StdRng;
 
 use super::hub_routes::RouteComparison;
-use super::rebalance::LoadHistory;
 use crate::dialer::Dialer;
 use crate::health::{LossCounts, RecentCounts};
 use crate::message::{Answer, ConnectorReport, MAX_WATCHED_CONNECTORS, MIN_STALL_COUNT};
@@ -64,6 +64,7 @@ pub(super) struct ReachCount {
 /// The tunnel to one hub, and what that hub has said.
 pub(super) struct HubLink {
     pub(super) dialer: Dialer,
+    pub(super) site: SiteId,
     pub(super) answer: Option<Answer>,
     /// The tunnel identifier that `answer` and the query numbers belong to.
     pub(super) remote_tunnel_id: u64,
@@ -114,6 +115,7 @@ impl HubLink {
     pub(super) fn new(now: Timestamp, shop: GatewayId, hub: &HubEntry, rng: &mut StdRng) -> Self {
         Self {
             dialer: Dialer::new(now, Role::Shop, hub, select_worker(shop, hub.workers), rng),
+            site: SiteId::from_name(&hub.site),
             answer: None,
             remote_tunnel_id: 0,
             remote_run_id: None,

@@ -34,8 +34,6 @@ pub(super) struct HubPoll {
     starts_at: Option<Timestamp>,
     /// The newest version of each hub that has answered this run.
     versions: BTreeMap<GatewayId, PolicyVersion>,
-    /// The version whose hubs the pool has been given.
-    listed_version: PolicyVersion,
     has_warned: bool,
     /// The last policy that this run or an earlier one has acknowledged, or else the first one.
     previous_policy: Option<Arc<Policy>>,
@@ -168,10 +166,6 @@ impl Shop {
         let Some(started_at) = poll.starts_at.filter(is_due) else { return };
         let Some(policy) = self.policy.get_newest_policy().cloned() else { return };
         let version = policy.version();
-        if std::mem::replace(&mut poll.listed_version, version) != version {
-            // An unconfirmed policy serves only as a list of addresses to dial.
-            self.hubs.set_policy_hubs(policy.hubs());
-        }
         let is_listed = |hub: &HubEntry| policy.hubs().iter().any(|listed| listed.key == hub.key);
         // A connector leaves the hubs that a newer version has removed.
         let may_be_removed = !has_connector && !policy.connectors().is_empty();

@@ -4,6 +4,7 @@ mod search;
 
 use std::time::Duration;
 
+use nestgate_cluster::{MOVE_DELAY, SiteId, compute_rank};
 use nestgate_policy::{HubAddress, HubEntry};
 use nestgate_proxy::LONG_RTT;
 use nestgate_tunnel::Tunnel;
@@ -12,7 +13,6 @@ use rand::rngs::StdRng;
 
 use self::search::{DialSchedule, Search};
 use super::hub_link::{HubLink, update_states};
-use crate::compute_rank;
 use crate::message::ConnectorReport;
 use crate::select_worker;
 
@@ -27,8 +27,8 @@ const URGENT_DIAL_GRACE: Duration = Duration::from_millis(250);
 const START_DIAL_GRACE: Duration = Duration::from_millis(750);
 /// The same for a hub that has answered before, so that a second failure finds a new standby.
 const REPLACEMENT_DIAL_GRACE: Duration = Duration::from_millis(500);
-/// The most hubs of other sites that a shop tries while its healthy hubs share one site.
-const MAX_OTHER_SITE_COUNT: usize = 3;
+/// A shop tries this many hubs of a site before it takes the site for failed.
+const MAX_DIALS_PER_SITE: usize = 3;
 /// A tunnel that is no longer needed stays this long, for the packets in flight.
 const LINGER: Duration = Duration::from_secs(3);
 
@@ -38,8 +38,10 @@ pub(super) struct HubPool {
     configured: Vec<HubEntry>,
     /// Every known hub, most preferred first.
     entries: Vec<(GatewayId, HubEntry)>,
-    /// The number of `entries` that are more than a last resort.
-    listed_count: usize,
+    /// The hubs of each site in `entries`, without those that are only a last resort.
+    sites: Vec<(SiteId, Vec<usize>)>,
+    /// The sites that need a tunnel, whatever the active hub and the standby are.
+    pub(super) probed_sites: Vec<SiteId>,
     /// In the order of `entries`.
     pub(super) links: Vec<HubLink>,
     searches: Vec<Search>,
@@ -48,39 +50,72 @@ pub(super) struct HubPool {
     pub(super) has_long_rtt: bool,
 }
 
+/// One run of [`HubPool::update_links`].
+struct DialRound {
+    now: Timestamp,
+    active: Option<GatewayId>,
+    /// Whether no hub is healthy.
+    is_urgent: bool,
+    /// The number of usable hubs that are still needed.
+    missing_count: usize,
+    /// Only the first deficient hub is replaced, so that a fault of all causes no storm of handshakes.
+    has_deficient: bool,
+    /// Indexes of the entries.
+    visited: Vec<usize>,
+    dial_at: Timestamp,
+}
+
+/// The state of a dialled hub, worst first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum DialResult {
+    Failed,
+    /// It works, but the shop needs a further hub.
+    Replaced,
+    /// It is not healthy, and its grace period has not ended.
+    Pending,
+    Healthy,
+}
+
 impl HubPool {
     pub(super) fn new(shop: GatewayId, configured: Vec<HubEntry>) -> Self {
         let mut pool = Self {
             shop,
             configured,
             entries: Vec::new(),
-            listed_count: 0,
+            sites: Vec::new(),
+            probed_sites: Vec::new(),
             links: Vec::new(),
             searches: Vec::new(),
             route_search: None,
             has_long_rtt: false,
         };
-        pool.set_policy_hubs(&[]);
+        pool.set_policy_hubs([]);
         pool
     }
 
-    /// Orders the hubs by rendezvous hash, with a second choice from another site if there is one.
-    /// Hubs that only the configuration lists come last.
-    pub(super) fn set_policy_hubs(&mut self, hubs: &[HubEntry]) {
-        let is_listed = |hub: &HubEntry| hubs.iter().any(|listed| listed.key == hub.key);
-        let all = hubs.iter().chain(self.configured.iter().filter(|hub| !is_listed(hub)));
-        self.entries = all.map(|hub| (hub.key.derive_id(), hub.clone())).collect();
-        self.entries
-            .sort_by_cached_key(|(id, hub)| (!is_listed(hub), compute_rank(self.shop, *id)));
-        self.listed_count = if hubs.is_empty() { self.entries.len() } else { hubs.len() };
-        let candidates = &self.entries[..self.listed_count];
-        if let Some(position) =
-            candidates.iter().position(|(_, hub)| hub.site != candidates[0].1.site)
-        {
-            self.entries[1..=position].rotate_right(1);
+    /// Takes the policy's hubs, most preferred first. Hubs that only the configuration lists come
+    /// last, in the order of the rendezvous hash.
+    pub(super) fn set_policy_hubs<'a>(&mut self, hubs: impl IntoIterator<Item = &'a HubEntry>) {
+        let make_entry = |hub: &HubEntry| (hub.key.derive_id(), hub.clone());
+        self.entries = hubs.into_iter().map(make_entry).collect();
+        let listed_count = self.entries.len();
+        let is_unlisted = |hub: &&HubEntry| self.entries.iter().all(|it| it.1.key != hub.key);
+        let mut unlisted =
+            Vec::from_iter(self.configured.iter().filter(is_unlisted).map(make_entry));
+        unlisted.sort_by_cached_key(|(id, _)| compute_rank(self.shop, *id));
+        self.entries.append(&mut unlisted);
+        self.sites.clear();
+        let count = if listed_count == 0 { self.entries.len() } else { listed_count };
+        for (index, (_, hub)) in self.entries[..count].iter().enumerate() {
+            let site = SiteId::from_name(&hub.site);
+            match self.sites.iter_mut().find(|known| known.0 == site) {
+                Some((_, indexes)) => indexes.push(index),
+                None => self.sites.push((site, vec![index])),
+            }
         }
         for link in &mut self.links {
             if let Some((_, hub)) = self.entries.iter().find(|entry| entry.0 == link.dialer.hub) {
+                link.site = SiteId::from_name(&hub.site);
                 link.dialer.update_entry(Role::Shop, hub, select_worker(self.shop, hub.workers));
                 link.dialer.set_fallback_addresses(list_fallback_addresses(hub, &self.configured));
             }
@@ -125,18 +160,16 @@ impl HubPool {
         active: GatewayId,
         connector: GatewayId,
     ) -> Option<GatewayId> {
+        let active_site = self.find_link(active).map(|link| link.site);
         let others = self.links.iter().filter(|link| link.dialer.hub != active);
         others
             .filter(|link| link.is_healthy() && link.can_reach(connector) && !link.is_saturated())
-            .min_by_key(|link| {
-                (link.compute_rank(&[]), self.find_site(link.dialer.hub) == self.find_site(active))
-            })
+            .min_by_key(|link| (link.compute_rank(&[]), Some(link.site) == active_site))
             .map(|link| link.dialer.hub)
     }
 
-    /// Dials hubs in order until two are healthy, and drops the tunnels after those. Only the first
-    /// deficient hub is replaced, so that a fault of all hubs causes no storm of handshakes.
-    /// Returns when the next hub is dialled if none answers.
+    /// Dials hubs in order until two are healthy, in different sites if possible, and drops the other
+    /// tunnels. Returns when the next hub is dialled if none answers.
     pub(super) fn update_links(
         &mut self,
         now: Timestamp,
@@ -148,42 +181,36 @@ impl HubPool {
             link.needed_at = now;
         }
         let is_urgent = !self.links.iter().any(HubLink::is_healthy);
-        let grace = if is_urgent && active.is_some() { URGENT_DIAL_GRACE } else { DIAL_GRACE };
-        let mut usable_count = 0;
         let rtt = self.links.iter().filter_map(HubLink::get_fastest_rtt).min();
+        // The first handshake shows a long RTT one round trip before the first feedback does.
+        let rtt = rtt.or_else(|| {
+            let new =
+                self.links.iter().filter(|it| it.answer.is_none() && it.dialer.tunnel.is_some());
+            new.map(|link| now - link.dialled_at).min().filter(|&time| time >= LONG_RTT)
+        });
         self.has_long_rtt = rtt.map_or(self.has_long_rtt, |rtt| rtt >= LONG_RTT);
-        let mut required_count = HEALTHY_HUB_COUNT + usize::from(self.has_long_rtt);
-        let mut has_deficient = false;
-        let mut dial_at = Timestamp::MAX;
-        for (id, hub) in &self.entries {
-            if usable_count == required_count {
-                break;
-            }
-            let position =
-                self.links.iter().position(|link| link.dialer.hub == *id).unwrap_or_else(|| {
-                    self.links.push(create_link(now, self.shop, hub, &self.configured, rng));
-                    self.links.len() - 1
-                });
-            let link = &mut self.links[position];
-            link.needed_at = now;
-            let grace = match (&link.answer, &link.dialer.tunnel) {
-                (Some(_), _) => grace.min(REPLACEMENT_DIAL_GRACE),
-                (None, None) if is_urgent => grace.min(START_DIAL_GRACE),
-                (None, _) => grace,
-            };
-            let grace_ends_at = link.get_change_time() + grace;
-            if !link.is_healthy() && now < grace_ends_at {
-                dial_at = dial_at.min(grace_ends_at);
-            }
-            let is_replaced = link.is_deficient() && !std::mem::replace(&mut has_deficient, true);
-            if !is_replaced && (link.is_healthy() || now < grace_ends_at) {
-                usable_count += 1;
-            } else if is_urgent && link.answer.is_none() {
-                // Each round of new hubs is twice as large as the one that has not answered.
-                required_count += 1;
+        let mut round = DialRound {
+            now,
+            active,
+            is_urgent,
+            missing_count: HEALTHY_HUB_COUNT + usize::from(self.has_long_rtt),
+            has_deficient: false,
+            visited: Vec::new(),
+            dial_at: Timestamp::MAX,
+        };
+        for position in 0..self.sites.len() {
+            if round.missing_count > 0 || self.probed_sites.contains(&self.sites[position].0) {
+                self.dial_site(&mut round, position, rng);
             }
         }
-        self.keep_other_site(now, rng);
+        for index in 0..self.entries.len() {
+            if round.missing_count > 0
+                && !round.visited.contains(&index)
+                && self.dial_hub(&mut round, index, rng) >= DialResult::Pending
+            {
+                round.missing_count -= 1;
+            }
+        }
         self.links.retain(|link| now - link.needed_at < LINGER);
         let tunnels = self.links.iter().flat_map(|link| &link.dialer.tunnel);
         let needs_metered =
@@ -193,30 +220,67 @@ impl HubPool {
             link.dialer.needs_metered = needs_metered;
         }
         self.sort_links();
-        dial_at
+        round.dial_at
     }
 
-    /// Keeps a tunnel to another site too, if failures have left the needed healthy hubs in one.
-    fn keep_other_site(&mut self, now: Timestamp, rng: &mut StdRng) {
-        let needed = self.links.iter().filter(|link| link.needed_at == now && link.is_healthy());
-        let sites: Vec<_> = needed.filter_map(|link| self.find_site(link.dialer.hub)).collect();
-        if sites.len() < HEALTHY_HUB_COUNT || sites.iter().any(|site| *site != sites[0]) {
-            return;
-        }
-        let listed = self.entries.iter().take(self.listed_count);
-        let others = listed.filter(|(_, hub)| hub.site != sites[0]).take(MAX_OTHER_SITE_COUNT);
-        for (id, hub) in others.cloned().collect::<Vec<_>>() {
-            self.keep_link(now, &hub, rng);
-            let is_usable =
-                |link: &HubLink| link.is_healthy() || now < link.get_change_time() + DIAL_GRACE;
-            if self.find_link(id).is_some_and(is_usable) {
-                break;
+    /// Keeps a tunnel to the first usable hub of the site at `position`.
+    fn dial_site(&mut self, round: &mut DialRound, position: usize, rng: &mut StdRng) {
+        let mut has_failure = false;
+        for attempt in 0..self.sites[position].1.len().min(MAX_DIALS_PER_SITE) {
+            let index = self.sites[position].1[attempt];
+            match self.dial_hub(round, index, rng) {
+                DialResult::Replaced => {}
+                DialResult::Failed => has_failure = true,
+                // The whole site may have failed, so the shop dials the next one too.
+                DialResult::Pending if has_failure && !round.is_urgent => return,
+                DialResult::Pending | DialResult::Healthy => {
+                    round.missing_count = round.missing_count.saturating_sub(1);
+                    return;
+                }
             }
         }
     }
 
-    fn find_site(&self, hub: GatewayId) -> Option<&str> {
-        self.entries.iter().find(|entry| entry.0 == hub).map(|entry| entry.1.site.as_str())
+    /// Keeps a tunnel to the entry at `index`.
+    fn dial_hub(&mut self, round: &mut DialRound, index: usize, rng: &mut StdRng) -> DialResult {
+        let (now, (id, hub)) = (round.now, &self.entries[index]);
+        let position =
+            self.links.iter().position(|link| link.dialer.hub == *id).unwrap_or_else(|| {
+                self.links.push(create_link(now, self.shop, hub, &self.configured, rng));
+                self.links.len() - 1
+            });
+        let link = &mut self.links[position];
+        link.needed_at = now;
+        round.visited.push(index);
+        let grace = match (&link.answer, &link.dialer.tunnel) {
+            _ if round.is_urgent && round.active.is_some() => URGENT_DIAL_GRACE,
+            (Some(_), _) => REPLACEMENT_DIAL_GRACE,
+            (None, None) if round.is_urgent => START_DIAL_GRACE,
+            (None, _) => DIAL_GRACE,
+        };
+        let grace_ends_at = link.get_change_time() + grace;
+        // The shop needs another hub of its site before it leaves a full one, and until it returns.
+        let lacks_capacity = link.site == self.sites[0].0
+            && !link.is_saturated()
+            && match round.active == Some(*id) {
+                true => link.load.get_full_time(now) >= Some(MOVE_DELAY.start / 2),
+                false => !link.load.has_capacity(now),
+            }
+            && self.sites[0].1.len() > 1;
+        if (link.is_deficient() || lacks_capacity)
+            && !std::mem::replace(&mut round.has_deficient, true)
+        {
+            DialResult::Replaced
+        } else if link.is_healthy() {
+            DialResult::Healthy
+        } else if now < grace_ends_at {
+            round.dial_at = round.dial_at.min(grace_ends_at);
+            DialResult::Pending
+        } else {
+            // Each round of new hubs is twice as large as the one that has not answered.
+            round.missing_count += usize::from(round.is_urgent && link.answer.is_none());
+            DialResult::Failed
+        }
     }
 
     fn sort_links(&mut self) {

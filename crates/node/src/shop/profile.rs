@@ -14,7 +14,7 @@ use crate::{Event, InventorySource, ShopAddresses};
 pub(super) struct ProfileHistory {
     source: Option<InventorySource>,
     /// The entry on the disk, until a hub has answered.
-    stored: Option<ShopProfile>,
+    pub(super) stored: Option<ShopProfile>,
 }
 
 impl Shop {

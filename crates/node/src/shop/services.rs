@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
+use nestgate_cluster::{LoadHistory, MOVE_DELAY, SiteOrder};
 use nestgate_policy::{ConnectorEntry, Decision, Policy};
 use nestgate_wire::{GatewayId, Timestamp};
 
 use super::Shop;
 use super::hub_link::HubLink;
-use super::rebalance::{LoadHistory, MOVE_DELAY};
-use crate::compute_rank;
 use crate::message::{Bottleneck, ConnectorState};
 
 /// The number of working connectors per service whose state the shop follows.
-const WATCHED_PER_SERVICE: usize = 2;
+pub(super) const WATCHED_PER_SERVICE: usize = 2;
 /// A hub that is being cut off reports its connectors silent one by one, and the shop leaves it within
 /// this time on fiber and LTE. A session with each replacement would cost 12 kB per uplink.
 const SETTLING_TIME: Duration = Duration::from_millis(500);
@@ -117,6 +116,7 @@ impl Services {
         shop: GatewayId,
         policy: &Policy,
         group: &str,
+        order: &SiteOrder,
         connected: &[GatewayId],
     ) {
         let avoided: Vec<_> =
@@ -126,15 +126,9 @@ impl Services {
             loads.find(|(connector, _)| connector.0 == id).map(|(_, load)| load.clone())
         };
         let pools = policy.services().iter().enumerate().map(|(index, service)| {
-            let is_member = |entry: &&ConnectorEntry| service.connectors.contains(&entry.name);
-            let members = policy
-                .connectors()
-                .iter()
-                .filter(is_member)
-                .filter(|_| policy.is_service_allowed(group, index));
-            let mut connectors: Vec<_> =
-                members.map(|entry| (entry.key.derive_id(), entry.clone())).collect();
-            connectors.sort_by_cached_key(|(id, _)| compute_rank(shop, *id));
+            let members = order.list_connectors(policy.document(), service, shop).into_iter();
+            let members = members.filter(|_| policy.is_service_allowed(group, index));
+            let connectors: Vec<_> = members.map(|(id, entry)| (id, entry.clone())).collect();
             let previous = self.pools.iter().position(|pool| pool.service_name == service.name);
             let previous = previous.and_then(|service| self.get_current(service));
             let current = (connectors.iter().position(|(id, _)| Some(*id) == previous))
@@ -239,17 +233,6 @@ impl Services {
     }
 }
 
-/// The connector that `shop` prefers for each service of `policy`.
-pub(super) fn iter_preferred_connectors(
-    shop: GatewayId,
-    policy: &Policy,
-) -> impl Iterator<Item = GatewayId> {
-    policy.services().iter().filter_map(move |service| {
-        let members = policy.connectors().iter().filter(|it| service.connectors.contains(&it.name));
-        members.map(|entry| entry.key.derive_id()).min_by_key(|id| compute_rank(shop, *id))
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use nestgate_wire::{PolicyVersion, SecretKey};
@@ -300,12 +283,12 @@ mod tests {
         let policy =
             create_policy("{ name = 'cards', connectors = ['a', 'b'], prefixes = ['10.0.0.0/8'] }");
         let mut services = Services::default();
-        services.set_policy(GatewayId(7), &policy, "default", &[]);
+        services.set_policy(GatewayId(7), &policy, "default", &SiteOrder::default(), &[]);
         services.pools[0].current = 1;
         services.pools[0].avoided = Some(0);
         services.pools[0].loads[0].record_state(Timestamp::ZERO, true);
         let expected = services.get_current(0);
-        services.set_policy(GatewayId(7), &policy, "default", &[]);
+        services.set_policy(GatewayId(7), &policy, "default", &SiteOrder::default(), &[]);
         assert_eq!(services.get_current(0), expected);
         assert_eq!(services.pools[0].avoid_full_connector(Timestamp::ZERO, &[0, 1]), Some(1));
     }
@@ -317,13 +300,19 @@ mod tests {
             { name = 'stock', connectors = ['a', 'b'], prefixes = ['10.1.0.0/16'] }",
         );
         let mut services = Services::default();
-        services.set_policy(GatewayId(7), &policy, "default", &[]);
+        services.set_policy(GatewayId(7), &policy, "default", &SiteOrder::default(), &[]);
         services.pools[1].current = 1;
         let expected = Vec::from_iter(services.iter_current());
-        services.set_policy(GatewayId(7), &policy, "default", &[]);
+        services.set_policy(GatewayId(7), &policy, "default", &SiteOrder::default(), &[]);
         assert_eq!(Vec::from_iter(services.iter_current()), expected);
         let mut services = Services::default();
-        services.set_policy(GatewayId(7), &policy, "default", &expected[1..]);
+        services.set_policy(
+            GatewayId(7),
+            &policy,
+            "default",
+            &SiteOrder::default(),
+            &expected[1..],
+        );
         assert_eq!(services.get_current(0), Some(expected[1]));
     }
 
@@ -334,7 +323,7 @@ mod tests {
             { name = 'stock', connectors = ['b'], prefixes = ['10.1.0.0/16'] }",
         );
         let mut services = Services::default();
-        services.set_policy(GatewayId(7), &policy, "default", &[]);
+        services.set_policy(GatewayId(7), &policy, "default", &SiteOrder::default(), &[]);
         services.pools[0].has_working = true;
         assert!(services.iter_watched().map(Some).eq([1, 0].map(|it| services.get_current(it))));
     }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use ipnet::IpNet;
-use nestgate_node::{Reachability, compute_rank, select_worker};
+use nestgate_cluster::SiteId;
+use nestgate_node::{Reachability, select_worker};
 use nestgate_policy::{Policy, Roster};
 use nestgate_wire::GatewayId;
 
@@ -31,11 +32,16 @@ pub(super) fn list_published_prefixes(
         let (text, pools) = (texts[usize::from(is_canary)], &pools[usize::from(is_canary)]);
         let allowed =
             pools.iter().enumerate().filter(|(it, _)| text.is_service_allowed(&shop.group, *it));
+        let worker =
+            reachability.get(usize::from(select_worker(shop_id, reachability.len() as u16)));
+        let sites = worker.and_then(|it| it.as_ref()?.site_orders.get(&shop_id));
+        let sites = sites.cloned().unwrap_or_default();
         let mut preferred = Vec::new();
         for (_, pool) in allowed {
-            let own_rank = pool.contains(&own_id).then(|| compute_rank(shop_id, own_id));
-            for id in pool {
-                if own_rank.as_ref().is_none_or(|own| compute_rank(shop_id, *id) < *own)
+            let own_rank =
+                pool.iter().find(|it| it.0 == own_id).map(|it| sites.compute_rank(shop_id, *it));
+            for member @ (id, _) in pool {
+                if own_rank.as_ref().is_none_or(|own| sites.compute_rank(shop_id, *member) < *own)
                     && !preferred.contains(id)
                 {
                     preferred.push(*id);
@@ -51,11 +57,11 @@ pub(super) fn list_published_prefixes(
     published
 }
 
-/// The connectors of each service.
-fn list_pools(policy: &Policy) -> Vec<Vec<GatewayId>> {
+/// The connectors of each service, with their sites.
+fn list_pools(policy: &Policy) -> Vec<Vec<(GatewayId, Option<SiteId>)>> {
     let list_members = |names: &[String]| {
         let members = policy.connectors().iter().filter(|entry| names.contains(&entry.name));
-        members.map(|entry| entry.key.derive_id()).collect()
+        members.map(|it| (it.key.derive_id(), it.site.as_deref().map(SiteId::from_name))).collect()
     };
     policy.services().iter().map(|service| list_members(&service.connectors)).collect()
 }

@@ -308,6 +308,9 @@ impl Links {
             let ends = [route.source, route.destination].map(get_link_gateway);
             arrival.time = arrival.time.max(self.shared.plan.noise.get_arrival_time(ends, time));
         }
+        if let (Stage::Uplink, Some(Access { shop, hub, .. })) = (stage, route.access) {
+            arrival.time += self.shared.plan.get_site_delay(shop, hub);
+        }
         packet.set_ecn(arrival.ecn);
         Some(arrival)
     }
@@ -413,6 +416,11 @@ impl Links {
                 if hubs.sites > 1 && plan.get_hub_site(first) == plan.get_hub_site(second) =>
             {
                 0.0
+            }
+            (AddressOwner::Hub(first), AddressOwner::Hub(second))
+                if !plan.scenario.sites.is_empty() =>
+            {
+                plan.get_leg_rtt_ms([(Role::Hub, first), (Role::Hub, second)])
             }
             _ => hubs.peer_rtt_ms,
         };

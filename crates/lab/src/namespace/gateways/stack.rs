@@ -151,7 +151,7 @@ pub(crate) fn build_deployment(plan: &Plan, options: &Options, directory: &Path)
         config.gateway.max_clock_error_ms = shop.declarations.max_clock_error_ms;
         set_lab_paths(&mut config.gateway);
     }
-    topology::set_policy_rules(&mut deployment.policy, &plan.scenario.policies[0]);
+    topology::set_policy_rules(&mut deployment.policy, plan, &plan.scenario.policies[0]);
     deployment
 }
 

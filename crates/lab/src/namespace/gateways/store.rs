@@ -118,18 +118,19 @@ pub(crate) fn populate_store(
         retry_until_timeout(poll_start).flatten().context("etcd did not start")?;
     }
     deployment.populate_store()?;
-    push_policy(deployment, &plan.scenario.policies[0], None)
+    push_policy(deployment, plan, &plan.scenario.policies[0], None)
 }
 
 /// Pushes a version as an operator would, first through the etcd member of the hub `via`. A refusal
 /// of a stale version is a success.
 pub(crate) fn push_policy(
     deployment: &Deployment,
+    plan: &Plan,
     spec: &PolicySpec,
     via: Option<usize>,
 ) -> anyhow::Result<()> {
     let mut document = deployment.policy.clone();
-    set_policy_rules(&mut document, spec);
+    set_policy_rules(&mut document, plan, spec);
     let store = open_store(deployment, via)?;
     retry_until_timeout(|| {
         let options =

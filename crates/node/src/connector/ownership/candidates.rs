@@ -1,15 +1,19 @@
 //! The connectors that the policy lets carry a flow.
 
+use nestgate_cluster::{SiteId, SiteOrder};
 use nestgate_policy::{Policy, Roster, ShopRecord};
 use nestgate_wire::GatewayId;
 use rustc_hash::FxHashMap;
 
 use crate::authorization::FlowKey;
-use crate::{PacketHeaders, PacketKind, compute_rank};
+use crate::{PacketHeaders, PacketKind};
 
-/// For a shop and the index of a service: its connectors, most preferred first.
+/// A connector, with its site.
+type Member = (GatewayId, Option<SiteId>);
+
+/// For a shop and the index of a service: its connectors, in the order of the hash.
 #[derive(Default)]
-pub(super) struct ConnectorOrders(FxHashMap<(GatewayId, usize), Vec<GatewayId>>);
+pub(super) struct ConnectorOrders(FxHashMap<(GatewayId, usize), Vec<Member>>);
 
 impl ConnectorOrders {
     /// The connectors that can own the flow of a packet for `shop`, most preferred first.
@@ -18,6 +22,7 @@ impl ConnectorOrders {
         policy: &Policy,
         roster: &Roster,
         (shop_id, shop): (GatewayId, &ShopRecord),
+        sites: &SiteOrder,
         headers: &PacketHeaders,
     ) -> Vec<GatewayId> {
         let key = FlowKey::from_packet(headers);
@@ -39,15 +44,19 @@ impl ConnectorOrders {
         let mut candidates = Vec::new();
         for service in services {
             let order = self.0.entry((shop_id, service)).or_insert_with(|| {
-                let names = &policy.services()[service].connectors;
-                let members = policy.connectors().iter().filter(|it| names.contains(&it.name));
-                let mut order: Vec<_> = members.map(|entry| entry.key.derive_id()).collect();
-                order.sort_by_cached_key(|id| compute_rank(shop_id, *id));
-                order
+                let service = &policy.services()[service];
+                let members =
+                    SiteOrder::default().list_connectors(policy.document(), service, shop_id);
+                members
+                    .iter()
+                    .map(|(id, it)| (*id, it.site.as_deref().map(SiteId::from_name)))
+                    .collect()
             });
-            for id in order {
-                if !candidates.contains(id) {
-                    candidates.push(*id);
+            let mut order = order.clone();
+            order.sort_by_key(|(_, site)| sites.find_position(*site));
+            for (id, _) in order {
+                if !candidates.contains(&id) {
+                    candidates.push(id);
                 }
             }
         }

@@ -14,6 +14,7 @@ use super::{PartHeader, relay};
 use crate::claim::{Claim, LookupRequest};
 use crate::hub::acceptor::{Acceptor, Admission};
 use crate::hub::peers::PeerTable;
+use crate::leg_keepalive::UNUSED_KEEPALIVE;
 use crate::message::{Message, PoolMember, PoolReceipt};
 use crate::{Event, PoolHop, ReceivedPacket, Transmit};
 
@@ -21,6 +22,10 @@ use crate::{Event, PoolHop, ReceivedPacket, Transmit};
 const MAX_PACKET_LENGTH: usize = 40 + 65_535;
 /// The least time between two readings of the clock that a sender gets.
 const CLOCK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Each reading draws feedback, which draws the next. That ends this long after the last use of the
+/// tunnel. From then on only its keepalives draw one.
+const BUSY_TIME: Duration = UNUSED_KEEPALIVE.start.saturating_mul(2);
 
 type Connectors = FxHashMap<GatewayId, ConnectorEntry>;
 
@@ -36,6 +41,7 @@ struct SenderState {
     partial: Vec<u8>,
     packet_number: u64,
     clock_at: Timestamp,
+    busy_until: Timestamp,
     receipt: PoolReceipt,
 }
 
@@ -107,6 +113,7 @@ impl InboundTunnels {
             bytes,
             |item| match item {
                 Received::Relay(_, payload) => {
+                    sender.state.busy_until = now + BUSY_TIME;
                     events
                         .extend(sender.state.receive_part(now, connector, run, detector, payload));
                 }
@@ -120,13 +127,27 @@ impl InboundTunnels {
                 Received::Signal(_) => {}
             },
         )?;
-        if now >= sender.state.clock_at {
+        if new_sender.is_some() {
+            sender.state.busy_until = now + BUSY_TIME;
+        }
+        let idle_time =
+            if now < sender.state.busy_until { Duration::ZERO } else { UNUSED_KEEPALIVE.start / 2 };
+        if now >= sender.state.clock_at + idle_time {
             sender.state.clock_at = now + CLOCK_INTERVAL;
             let (micros, receipt) = (now.as_nanos() / 1000, sender.state.receipt);
             Message::PoolClock { micros, receipt, source_ports: Some(source_ports) }
                 .send(&mut sender.tunnel);
         }
         Ok(new_sender)
+    }
+
+    /// Makes every sender get readings of the clock, and with them the source ports.
+    pub(super) fn restart_clocks(&mut self, now: Timestamp) {
+        for index in self.senders.list_indexes() {
+            let sender = self.senders.schedule_peer(index);
+            sender.state.busy_until = now + BUSY_TIME;
+            sender.tunnel.iter_paths_mut().for_each(|(_, path)| path.send_ping());
+        }
     }
 
     pub(super) fn send_to_all(&mut self, message: &Message) {

@@ -49,6 +49,20 @@ impl Members {
         self.exited.remove(&connector);
     }
 
+    /// An idle worker reports only after a keepalive, so its silence starts with an unanswered packet.
+    pub(super) fn record_silence(
+        &mut self,
+        now: Timestamp,
+        connector: GatewayId,
+        worker_index: u16,
+    ) {
+        if let Some(member) =
+            self.workers.get_mut(&connector).and_then(|it| it.get_mut(&worker_index))
+        {
+            member.heard_at = now;
+        }
+    }
+
     pub(super) fn record_run(&mut self, connector: GatewayId, run_id: u64) {
         self.run_ids.insert(connector, run_id);
         self.exited.remove(&connector);

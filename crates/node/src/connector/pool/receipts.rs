@@ -8,7 +8,7 @@ use nestgate_wire::{DropCause, Timestamp};
 
 use crate::message::PoolReceipt;
 
-/// Two keepalives, each of which draws a receipt, and a margin. The error is due within 2 s.
+/// Over the time for which a receiver repeats its receipt. The error is due within 2 s.
 const RECEIPT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The headers of IPv6, a fragment and UDP, and the 64 payload bytes that an error quotes.
 const QUOTE_LENGTH: usize = 40 + 8 + 8 + 64;
