@@ -16,8 +16,8 @@ A shop reports only that some service lacks a connector, and that made it `faili
 An idle shop keeps its last failed payments until the next one, so the end of an outage would have paged for each. The hub
 therefore discounts the failures of the outage. It forgets that when the shop changes its hub.
 
-No report says which service a failed payment was for. While one of a shop's services is down, its failing payments and calls
-therefore raise no alert of their own, though its status shows them.
+No report says which service a failed payment was for. The rules therefore attribute failing shops to a dead service if they are at
+least 1% of its shops. Below that each pages by itself, also when the service is the cause, as at night.
 
 ## Uninstalled devices paged as offline
 

@@ -123,6 +123,13 @@ def test_service_outage_covers_only_the_failures_that_it_can_cause(tmp_path):
     assert_alert_state(tmp_path, series, "NestgateShopFailing", True)
 
 
+def test_outage_of_a_service_without_payments_hides_no_failing_shop(tmp_path):
+    series = add_failing_shop(build_fleet([], ["c3"]), "a", "payments_fail")
+    for shop in range(100):
+        series[f'nestgate_shop_missing_service{{shop="{shop}",service="cameras"}}'] = "_x11 1x30"
+    assert_alert_state(tmp_path, series, "NestgateShopFailing", True)
+
+
 def test_shop_fails_by_itself_while_another_hub_reaches_the_service(tmp_path):
     series = add_failing_shop(build_fleet([], []), "a", "payments_fail")
     labels, summary = {"shop": "a", "severity": "critical"}, "a is failing: payments_fail."

@@ -121,12 +121,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The {{ $labels.kind }} uplink of {{ $labels.shop }} sheds bulk to stay in its monthly budget."
+      # No shop reports which service a payment was for. If under 1% of the shops that lack a service
+      # fail, they have causes of their own.
+      - record: nestgate:service_fails_shops
+        expr: >-
+          count by (service) (nestgate_shop_missing_service and on (shop) nestgate_shop_health == 2)
+            >= 0.01 * count by (service) (nestgate_shop_missing_service) and nestgate:service_down
       # A hub that a shop has left without notice keeps its last health for up to 150 s.
       - alert: NestgateShopFailing
         expr: >-
           min by (shop) (nestgate_shop_health unless (nestgate_shop_silence_seconds
             > on (shop) group_left () min by (shop) (nestgate_shop_silence_seconds))) == 2
-            unless on (shop) (nestgate_shop_missing_service and on (service) nestgate:service_down
+            unless on (shop) (nestgate_shop_missing_service and on (service) nestgate:service_fails_shops
               unless on (shop) nestgate_shop_fault{fault=~"key_conflict|no_policy|host_error"})
         for: 1m
         labels: { severity: critical }

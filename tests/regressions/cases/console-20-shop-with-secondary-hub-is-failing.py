@@ -2,7 +2,7 @@
 
 Trigger: two services have one connector each. A partition leaves each connector one hub, so the
 shop uses a secondary hub for one of them. The traffic of both services passes.
-Expected: no fault `no_connector`.
+Expected: no fault `no_connector` or `service_down`.
 Failure: `failing`, with "reaches no connector of a service", for the whole partition.
 CONTROL=1 leaves out the partition.
 """
@@ -51,4 +51,7 @@ streams = [open_stream("lan-1", "app", (it, 8591)) for it in (SERVER_ADDRESS, ST
 start_partition([(1, 2), (2, 1)])
 output = run_operator_command("status --fleet operator.toml --worst 1 --json")[1]
 faults = json.loads(output)[0]["health"]["faults"]
-report_verdict("no_connector" not in faults, f"both services work, and the faults are {faults}")
+report_verdict(
+    not {"no_connector", "service_down"} & set(faults),
+    f"both services work, and the faults are {faults}",
+)
