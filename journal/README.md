@@ -142,6 +142,9 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [cells-in-the-lab](cells-in-the-lab.md) | cells instead of roles on several machines; which machines were on time | |
 | [slow-connectors](slow-connectors.md) | starvation on a connector without CPU time, and how shops leave a slow one | |
 | [recorded-noise](recorded-noise.md) | replayed pauses and delays, the stalls over 3 s, and the list of runs of 4,200 shops | |
+| [silent-drops](silent-drops.md) | a dropped port, a policer and dropped offload batches on a leg | |
+| [alerts](alerts.md) | one alert for one cause; false transport changes and loss after a site fails | |
+| [routes-in-a-partition](routes-in-a-partition.md) | which connector publishes the best route while sites cannot reach each other | |
 | [status-tls](status-tls.md) | a certificate for the status port that is derived from its token | |
 | [test-stability](test-stability.md) | the causes of intermittent failures of the tests with real gateways | |
 | [baseline](baseline.md) | early builds against the first working one, `94d74b4` | yes: earlier code |
