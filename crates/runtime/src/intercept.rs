@@ -61,7 +61,7 @@ use self::routing::{
     DEFAULT_METRIC, LOOPBACK_INDEX, PROXY_TABLE, PUBLISHED_TABLE, Route, RoutingTables,
     TRANSIT_TABLE, TUN_TABLE, TUNNEL_TABLES, find_first_error,
 };
-use self::ruleset::{IS_HEADER_READ_ONLY, build_guard_table, build_table, build_update};
+use self::ruleset::{build_guard_table, build_table, build_update};
 use self::state_file::StateFile;
 use self::table_monitor::{TableMonitor, is_table_absent};
 pub(crate) use self::table_monitor::{TableProbe, watch_table_deletions};
@@ -184,11 +184,7 @@ pub(crate) struct Interception {
 
 impl Interception {
     pub(crate) fn new(inputs: RuleInputs) -> anyhow::Result<Self> {
-        guard::disable_icmp_host_limit();
-        if *IS_HEADER_READ_ONLY {
-            // Without its check of checksums, connection tracking stores no sum that `dup` can outdate.
-            _ = std::fs::write("/proc/sys/net/netfilter/nf_conntrack_checksum", "0");
-        }
+        guard::write_kernel_settings();
         conntrack_shares::start_thread()?;
         // A connector routes TCP with the plain mark into the tunnel. The other affects only UDP.
         bypass::enable_bypass(bypass::SocketMarks { udp: BYPASS_MARK, tcp: REPLY_MARK });

@@ -14,7 +14,9 @@ use super::lan::{LanInstaller, LanRouting, find_confirmed_mark};
 use super::lan_rule::FORWARDING_BLOCK_PRIORITY;
 use super::prefixes::RulePlan;
 use super::routing::{PUBLISHED_TABLE, Route, RoutingTables, TUN_TABLE, find_first_error};
-use super::ruleset::{DELETE_TABLE, MAIN_TABLE, build_guard_table, build_table};
+use super::ruleset::{
+    DELETE_TABLE, IS_HEADER_READ_ONLY, MAIN_TABLE, build_guard_table, build_table,
+};
 use super::transaction::{check_transaction, run_transaction};
 use super::{
     GuardConfig, ProxyPorts, RuleInputs, TUN_NAME_PREFIX, WorkerTarget, is_table_absent, limits,
@@ -41,7 +43,7 @@ pub fn install_guard(config_path: &Path) -> anyhow::Result<()> {
 }
 
 fn install_rules(config: GuardConfig) -> anyhow::Result<()> {
-    let inputs = config.load_inputs().inspect(|_| disable_icmp_host_limit());
+    let inputs = config.load_inputs().inspect(|_| write_kernel_settings());
     let Some(inputs) = &inputs.filter(|_| !is_gateway_running()) else { return Ok(()) };
     let routing = &RoutingTables::open()?;
     let plan = &inputs.load_plan(routing, &routing.list_routes()?);
@@ -82,11 +84,14 @@ fn block_forwarding() -> anyhow::Result<bool> {
 /// Lets the kernel refuse every datagram while no gateway runs. By default it sends each host one
 /// ICMP error a second. Its limit for all hosts, `net.ipv4.icmp_msgs_per_sec`, remains.
 ///
+/// Where no rule may repair a bridged datagram's stored checksum, connection tracking must store none.
+///
 /// The gateway's systemd unit cannot write these settings, and the guard's unit can.
-pub(super) fn disable_icmp_host_limit() {
-    for path in ["/proc/sys/net/ipv4/icmp_ratelimit", "/proc/sys/net/ipv6/icmp/ratelimit"] {
-        if let Err(error) = std::fs::write(path, "0") {
-            tracing::debug!(path, %error, "cannot disable the ICMP rate limit");
+pub(super) fn write_kernel_settings() {
+    let checksum = IS_HEADER_READ_ONLY.then_some("netfilter/nf_conntrack_checksum");
+    for name in ["ipv4/icmp_ratelimit", "ipv6/icmp/ratelimit"].into_iter().chain(checksum) {
+        if let Err(error) = std::fs::write(format!("/proc/sys/net/{name}"), "0") {
+            tracing::debug!(name, %error, "cannot disable a kernel setting");
         }
     }
 }

@@ -79,13 +79,11 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
             items.push(family.build_set(&format!("worker{index}"), list));
         }
     }
-    let remember_replies = build_for_families(|header| {
-        format!(
-            "meta mark {REPLY_MARK} update @replies_{header} {{ {header} daddr . udp dport . {header} saddr . udp sport }}"
-        )
-    });
     let output = [
-        remember_replies,
+        build_output_shortcuts(inputs),
+        build_for_families(|header| {
+            format!("meta mark {REPLY_MARK} {}", format_reply_update(header))
+        }),
         vec![format!("meta mark {TRANSIT_MARK} accept")],
         build_connector_output(inputs),
         LINK_MAINTENANCE.map(str::to_owned).into(),
@@ -224,6 +222,27 @@ fn build_host_output(inputs: &RuleInputs) -> Vec<String> {
     [vec![format!("meta mark {SYN_MARK} accept")], build_for_tunnel_prefixes(&label)].concat()
 }
 
+/// Accepts most packets of a connector's own sockets with the first rules of the chain. The later
+/// rules would do the same (`journal/nftables-cost.md`).
+fn build_output_shortcuts(inputs: &RuleInputs) -> Vec<String> {
+    let build_rules = |Family { header, .. }: &Family| {
+        let (to_other, update) =
+            (format!("{header} daddr != @shops_{header}"), format_reply_update(header));
+        [
+            format!("meta mark {BYPASS_MARK} tcp flags & syn == 0 {to_other} accept"),
+            format!("meta mark {BYPASS_MARK} meta l4proto udp {to_other} accept"),
+            format!("meta mark {REPLY_MARK} meta l4proto udp {to_other} {update} accept"),
+        ]
+    };
+    FAMILIES.iter().filter(|_| inputs.role == Role::Connector).flat_map(build_rules).collect()
+}
+
+fn format_reply_update(header: &str) -> String {
+    format!(
+        "update @replies_{header} {{ {header} daddr . udp dport . {header} saddr . udp sport }}"
+    )
+}
+
 /// The rules for the packets that a connector's own sockets send from or to a shop's address.
 fn build_connector_output(inputs: &RuleInputs) -> Vec<String> {
     let has_pool = has_pool(inputs);
@@ -353,13 +372,14 @@ fn build_guard(inputs: &RuleInputs, plan: &RulePlan, lan_interfaces: &[String]) 
     items.push(build_chain("guard", None, &guard));
     for hook in ["forward", "output"] {
         let kind = format!("filter hook {hook} priority filter");
-        let exceptions = LINK_MAINTENANCE.iter().filter(|_| hook == "output");
-        let mut rules = Vec::from_iter(exceptions.map(ToString::to_string));
+        let mut rules = Vec::new();
         if hook == "output" {
-            let priority = format_control_priority();
-            rules.push(format!(
-                "meta mark & {BYPASS_MASK} == {BYPASS_MARK} meta priority {priority} accept"
-            ));
+            // On a connector, the chain `guard` accepts every exempt packet too.
+            let is_control = (inputs.role == Role::Shop)
+                .then(|| format!("meta priority {}", format_control_priority()));
+            let is_control = is_control.unwrap_or_default();
+            rules.push(format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} {is_control} accept"));
+            rules.extend(LINK_MAINTENANCE.map(str::to_owned));
             // A destination translation comes after the chain that removes their mark.
             if inputs.role == Role::Shop {
                 rules.extend(build_for_stray_packets(inputs, plan, REJECT));
