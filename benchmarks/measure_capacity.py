@@ -147,11 +147,12 @@ def run_load(arguments: argparse.Namespace, subject: Subject, shop_count: int) -
     )
     (directory / "history.bin").unlink(missing_ok=True)
     report = read_report(directory)
-    result, outcome = None, f"NOT CARRIED, no report after {report['verdict'][-80:]!r}"
+    if not usage:
+        raise SystemExit(f"error: the lab did not start: {report['verdict']}")
+    result, outcome = None, f"NOT CARRIED, no report after {report['verdict'][-40:]!r}"
     if report["checks"]:
         result, outcome = evaluate_run(report, scenario, is_nestgate)
-    costs = f"; {format_usage(usage, shop_count)}" if usage else ""
-    print(f"  {shop_count} shops: {outcome}{costs}", flush=True)
+    print(f"  {shop_count} shops: {outcome}; {format_usage(usage, shop_count)}", flush=True)
     return result
 
 
