@@ -12,6 +12,7 @@ mod rollout;
 mod rotation;
 mod shop_arguments;
 mod shops;
+mod site_explanation;
 mod store;
 
 use std::path::{Path, PathBuf};

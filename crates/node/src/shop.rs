@@ -507,18 +507,15 @@ impl Gateway for Shop {
     fn get_status(&self, now: Timestamp) -> Status {
         let get_hub_name = |peer| Some(self.find_session_link(peer)?.dialer.name.clone());
         let tunnels = self.hubs.links.iter().map(|link| self.get_tunnel_status(now, link));
+        let mut peers = Vec::from_iter(self.sessions.peers.iter().map(|(_, peer)| peer));
+        peers.sort_by_key(|peer| self.services.iter_current().all(|id| id != peer.id));
         Status {
             name: self.policy.get_name().to_owned(),
             role: Role::Shop,
             policy_version: self.policy.get_version(),
             draining: self.sessions.is_draining,
             tunnels: tunnels.collect(),
-            sessions: self
-                .sessions
-                .peers
-                .iter()
-                .map(|(_, peer)| peer.get_status(get_hub_name(peer)))
-                .collect(),
+            sessions: peers.into_iter().map(|peer| peer.get_status(get_hub_name(peer))).collect(),
             classes: self.sessions.sum_counters(),
             drops: self.drops,
             realtime_residence: Default::default(),

@@ -27,7 +27,7 @@ pub struct Status {
     pub draining: bool,
     /// Its outer tunnels.
     pub tunnels: Vec<TunnelStatus>,
-    /// Its inner sessions. A hub has none.
+    /// Its inner sessions. A hub has none. A shop lists those first that get new flows.
     pub sessions: Vec<SessionStatus>,
     /// Traffic counters since the start, indexed by `Class as usize`.
     pub classes: [ClassCounters; 4],

@@ -70,7 +70,9 @@ for shop in SHOP_NUMBERS:
     start_echo_server(f"lan-{shop}", (get_lan_address(shop), 9100))
 misplaced_at_start = wait_for_site(2)
 status = run_operator_command("status --config shop-1/config.toml", "shop-1")[1]
-has_reason = "site rule lists it first" in status
+explain = "explain --from 10.128.0.10 --to 10.0.5.7:80 --gateway shop-1/config.toml"
+outputs = status, run_operator_command(explain, "shop-1")[1]
+has_reason = all("site rule lists it first" in output for output in outputs)
 start_thread(follow_published_routes)
 for gateway in [] if IS_CONTROL else ["hub-2", "connector-2", "connector-4"]:
     signal_gateway(gateway, signal.SIGSTOP)
@@ -78,5 +80,5 @@ misplaced_after_freeze = wait_for_site(2 if IS_CONTROL else 1)
 report_verdict(
     has_reason and not misplaced_at_start and not misplaced_after_freeze,
     f"misplaced shops at the start: {misplaced_at_start}; after the freeze:"
-    f" {misplaced_after_freeze}; the status has the reason: {has_reason}",
+    f" {misplaced_after_freeze}; status and explain have the reason: {has_reason}",
 )

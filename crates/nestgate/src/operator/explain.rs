@@ -14,6 +14,7 @@ use nestgate_runtime::admin::{Snapshot, fetch_remote_snapshot, fetch_snapshot, r
 use nestgate_runtime::config::GatewayConfig;
 use nestgate_wire::{Class, LinkKind, PathState};
 
+use super::site_explanation::{describe_home_site, describe_sites};
 use super::{Operator, OperatorArguments, read_policy_file};
 use crate::output::{join_items, print_line};
 
@@ -125,6 +126,7 @@ pub(super) fn explain_flow(arguments: &Arguments) -> anyhow::Result<ExitCode> {
         }
     };
     print_line(description)?;
+    describe_sites(&policy, shop, decision.service).into_iter().try_for_each(print_line)?;
     if check_enrollment(ExitCode::SUCCESS)? == ExitCode::FAILURE {
         return Ok(ExitCode::FAILURE);
     }
@@ -234,7 +236,9 @@ fn describe_uplinks(
     let (Some(session), Some(tunnel)) = (session, tunnel) else {
         return Ok("now:     the shop has no session with a connector of the service".to_owned());
     };
-    let mut text = format!("now:     through {} to {}", tunnel.peer, session.peer);
+    let home = status.site.iter().filter(|site| site.ranking.len() > 1);
+    let mut text = String::from_iter(home.map(|site| describe_home_site(site) + "\n"));
+    text += &format!("now:     through {} to {}", tunnel.peer, session.peer);
     for (path, usage) in
         tunnel.paths.iter().filter_map(|it| Some((it, snapshot.uplinks.get(it.index)?)))
     {

@@ -95,6 +95,11 @@ fn init_and_provision_put_hubs_and_connectors_into_sites() {
     let sites = document.connectors.iter().flat_map(|connector| &connector.site);
     assert!(sites.eq(["north", "south", "east", "north", "east"]));
     fixture.run_command("policy push policy.toml");
+    let explain = "explain --shop shop-1 --to 127.0.0.1:80";
+    fixture.assert_output(explain, 0, "sites:   the shop uses the nearest");
+    fixture.append_to_file("policy.toml", "\n[[site_rule]]\nprefer = ['south']");
+    let expected = "nearest first\n         south: through hub-2 to connector-2\n";
+    fixture.assert_output(&format!("{explain} --policy policy.toml"), 0, expected);
     fixture.assert_output("init new --site north", 2, "expected 2 values of --site");
 }
 
