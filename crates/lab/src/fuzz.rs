@@ -3,6 +3,7 @@
 mod generate;
 mod overlap;
 mod random;
+mod sites;
 
 use std::fs;
 use std::ops::Range;
@@ -26,18 +27,21 @@ pub enum Family {
     Mixed,
     /// A fault during the recovery from another, on steady links.
     Overlap,
+    /// A scenario of either, with distances between its sites and with site rules.
+    Sites,
 }
 
 impl Family {
     /// Every family.
-    pub const ALL: [Self; 2] = [Self::Mixed, Self::Overlap];
+    pub const ALL: [Self; 3] = [Self::Mixed, Self::Overlap, Self::Sites];
 
     /// Returns the family with `name`.
     pub fn find(name: &str) -> anyhow::Result<Self> {
         match name {
             "mixed" => Ok(Self::Mixed),
             "overlap" => Ok(Self::Overlap),
-            _ => anyhow::bail!("expected mixed or overlap, found `{name}`"),
+            "sites" => Ok(Self::Sites),
+            _ => anyhow::bail!("expected mixed, overlap or sites, found `{name}`"),
         }
     }
 
@@ -46,6 +50,10 @@ impl Family {
         match self {
             Self::Mixed => generate::generate_scenario(seed),
             Self::Overlap => overlap::generate_scenario(seed),
+            Self::Sites if seed.is_multiple_of(2) => {
+                sites::generate_scenario(seed, generate::generate_scenario)
+            }
+            Self::Sites => sites::generate_scenario(seed, overlap::generate_scenario),
         }
     }
 

@@ -94,6 +94,11 @@ fn fixed_fuzz_seeds_pass() {
 }
 
 #[test]
+fn fixed_fuzz_seeds_with_sites_pass() {
+    run_fuzzer(Family::Sites, 0..60);
+}
+
+#[test]
 fn every_pair_of_overlapping_faults_passes() {
     run_fuzzer(Family::Overlap, 0..FAULT_PAIR_COUNT);
 }

@@ -369,9 +369,10 @@ impl Shop {
     }
 
     /// Ends the flows of the session at `index` that are better off on their service's current
-    /// connector. A full connector still carries calls well, so only those that suffer leave it.
+    /// connector. A full or distant connector can still carry calls well, so only those that suffer leave it.
     fn move_flows(&mut self, index: usize, has_timed_out: bool, is_failing: bool) {
-        let is_avoided = self.services.is_avoided(self.sessions.peers[index].id);
+        let id = self.sessions.peers[index].id;
+        let is_avoided = self.services.is_avoided(id) || self.services.is_in_other_site(id);
         if has_timed_out || is_failing || is_avoided {
             self.reset_replaced_flows(index, |shop, flow: &FlowSummary| {
                 has_timed_out

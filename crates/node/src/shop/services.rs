@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nestgate_cluster::{LoadHistory, MOVE_DELAY, SiteOrder};
-use nestgate_policy::{ConnectorEntry, Decision, Policy};
+use nestgate_policy::{ConnectorEntry, Decision, Policy, is_same_name};
 use nestgate_wire::{GatewayId, Timestamp};
 
 use super::Shop;
@@ -192,6 +192,17 @@ impl Services {
         self.pools
             .iter()
             .any(|pool| pool.avoided.is_some_and(|it| pool.connectors[it].0 == connector))
+    }
+
+    /// Whether a service of `connector` opens its flows in another site.
+    pub(super) fn is_in_other_site(&self, connector: GatewayId) -> bool {
+        self.pools.iter().any(|pool| {
+            let entry = pool.connectors.iter().find(|it| it.0 == connector);
+            let sites = entry.and_then(|it| {
+                it.1.site.as_ref().zip(pool.connectors[pool.current].1.site.as_ref())
+            });
+            sites.is_some_and(|(site, current)| !is_same_name(site, current))
+        })
     }
 
     pub(super) fn has_two_working(&self, service: usize) -> bool {

@@ -67,7 +67,7 @@ pub(crate) struct FuzzArguments {
     #[arg(long, value_name = "N", default_value_t = 100)]
     count: u64,
     /// Run only this family of scenarios; by default both, for each seed.
-    #[arg(long, value_name = "mixed|overlap", value_parser = Family::find)]
+    #[arg(long, value_name = "mixed|overlap|sites", value_parser = Family::find)]
     family: Option<Family>,
     /// The number of simulations at the same time; by default one per core.
     #[arg(long, value_name = "N")]
