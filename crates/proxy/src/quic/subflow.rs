@@ -91,6 +91,8 @@ pub(crate) struct Subflow {
     is_confirmed: bool,
     /// See [`PathSignal::is_reliable`](nestgate_wire::PathSignal::is_reliable).
     pub(crate) is_path_reliable: bool,
+    /// Whether the path has recently lost packets.
+    pub(crate) is_path_lossy: bool,
     /// The packets received, modulo 256.
     received_count: u8,
     /// What remains of [`COPIED_TRANSMISSION_COUNT`].
@@ -183,6 +185,7 @@ impl Subflow {
             is_usable: false,
             is_confirmed: false,
             is_path_reliable: false,
+            is_path_lossy: true,
             received_count: 0,
             timeout: Timestamp::MAX,
             datagram_sent_at: Timestamp::ZERO,
@@ -392,7 +395,7 @@ impl Subflow {
             && !self.needs_poll
             && now < self.timeout
             && self.remaining_copy_count == 0
-            && !self.has_payments();
+            && !self.needs_loss_detection(now);
         let Some(direct) = self.direct.as_mut().filter(|it| is_steady && it.can_seal()) else {
             return false;
         };
@@ -420,18 +423,20 @@ impl Subflow {
     pub(crate) fn is_report_direct(&self, now: Timestamp) -> bool {
         now < self.datagram_sent_at + VOICE_TIMER_SLACK
             && self.direct.is_some()
-            && !self.has_payments()
+            && !self.needs_loss_detection(now)
     }
 
-    /// The ACK of a later QUIC packet shows the loss of a payment sooner than the probe timer does.
-    fn has_payments(&self) -> bool {
-        self.sent_chunks.iter().any(|chunk| chunk.flow != FlowId::CONTROL)
+    /// Whether voice must travel in QUIC packets, whose ACKs show the loss of a payment sooner than the
+    /// probe timer does. Only on a lossy path is its retransmission likely to be lost too.
+    fn needs_loss_detection(&self, now: Timestamp) -> bool {
+        let payment = self.sent_chunks.iter().rfind(|chunk| chunk.flow != FlowId::CONTROL);
+        payment.is_some_and(|chunk| self.is_path_lossy || now < chunk.sent_at + VOICE_TIMER_SLACK)
     }
 
     /// Returns `frame` if it must travel in a QUIC packet.
     fn send_direct(&mut self, now: Timestamp, frame: Bytes) -> Result<(), Bytes> {
-        let has_payments = self.has_payments();
-        let Some(direct) = self.direct.as_mut().filter(|_| !has_payments) else {
+        let needs_quic = self.needs_loss_detection(now);
+        let Some(direct) = self.direct.as_mut().filter(|_| !needs_quic) else {
             return Err(frame);
         };
         // An ACK that is due shares the outer packet.

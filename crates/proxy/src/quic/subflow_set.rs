@@ -62,6 +62,9 @@ const SATURATED_HUB_RTT: Duration = Duration::from_millis(800);
 /// that on equal timers.
 const HANDSHAKE_SPACING_RTTS: f32 = 0.125;
 
+/// From this loss, a path loses one payment in 100,000 twice.
+const MIN_LOSSY_FRACTION: f32 = 0.003;
+
 /// The path and class of a subflow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct SubflowIndex(pub(crate) usize);
@@ -423,6 +426,7 @@ impl SubflowSet {
             }
             if let Some(subflow) = &mut slot.current {
                 subflow.is_path_reliable = signal.is_reliable;
+                subflow.is_path_lossy = signal.loss >= MIN_LOSSY_FRACTION;
                 subflow.limit_rtt(now, 2 * rtt + RTT_MARGIN);
                 if subflow.unanswered_since.is_some_and(|since| now - since > timeout) {
                     subflow.send_ping();
