@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nestgate_wire::{
-    Class, ClassCounters, MAX_REALTIME_AGE, SpareCapacity, Timestamp, encode_record, prefetch_value,
+    Class, ClassCounters, MAX_REALTIME_AGE, SpareCapacity, Timestamp, encode_record,
 };
 use serde::{Deserialize, Serialize};
 
@@ -321,13 +321,6 @@ impl DatagramSender {
             pieces.zip(0..).map(|(piece, index)| make_frame(Some((index, count)), piece.to_vec())),
         );
         fragments.pop_front()
-    }
-
-    /// Starts to load what the next voice datagram reads and writes.
-    pub(crate) fn prefetch_call_state(&self) {
-        prefetch_value(&self.queues[Class::Voice as usize]);
-        prefetch_value(&self.queued_classes);
-        self.peer_clock.prefetch_bounds();
     }
 
     /// Completes a received datagram, whose header has a deadline on the local raw clock.

@@ -196,11 +196,6 @@ impl CopyQueue {
         self.originals.is_empty()
     }
 
-    /// Starts to load the originals that [`push`](Self::push) examines.
-    pub(crate) fn prefetch_oldest(&self) {
-        self.originals.iter().take(2).for_each(nestgate_wire::prefetch_value);
-    }
-
     /// Makes the repeats of the latest datagram of `flow` due, because the next one leaves. Returns
     /// the one for `route`.
     pub(crate) fn take_last_repeat(

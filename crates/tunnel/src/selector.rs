@@ -208,11 +208,6 @@ impl PathSelector {
         self.next_decision_at
     }
 
-    /// Starts to load what [`record_signal`](Self::record_signal) reads.
-    pub fn prefetch_path(&self, path: usize) {
-        nestgate_wire::prefetch_value(&self.qualities[path]);
-    }
-
     /// Takes every signal of `path`, and whether video or bulk waits for that path.
     pub fn record_signal(
         &mut self,

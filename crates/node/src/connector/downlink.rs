@@ -167,7 +167,6 @@ impl LegReceiver<'_> {
         self.restore_leg(index);
         let Self { now, leg, condition, .. } = *self;
         let (peer, path) = (&mut self.sessions.peers[index], usize::from(signal.path));
-        peer.prefetch_path(path);
         peer.state.signalled_at = Some(now);
         let is_current = peer.state.leg == Some(leg)
             && peer.state.attach_counter.is_none_or(|counter| signal.attach_counter >= counter);

@@ -38,12 +38,6 @@ pub(crate) struct Peer<State> {
 }
 
 impl<State> Peer<State> {
-    /// Starts to load what [`handle_signal`](Self::handle_signal) reads.
-    pub(crate) fn prefetch_path(&self, path: usize) {
-        self.session.prefetch_path(path);
-        self.selector.prefetch_path(path);
-    }
-
     pub(crate) fn handle_signal(&mut self, now: Timestamp, path: usize, signal: PathSignal) {
         if self.session.get_signal(path).get_condition() != signal.get_condition() {
             self.routes_at = Timestamp::ZERO;

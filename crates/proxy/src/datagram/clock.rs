@@ -173,11 +173,6 @@ impl PeerClock {
         Some((time + self.get_offset(time)?).clamp(0, u64::MAX.into()) as u64)
     }
 
-    /// Starts to load what [`translate`](Self::translate) reads.
-    pub(super) fn prefetch_bounds(&self) {
-        [&self.proven, &self.declared].into_iter().for_each(nestgate_wire::prefetch_value);
-    }
-
     /// Converts a deadline that the peer has translated to the gateway's clock.
     pub(crate) fn convert_raw_time(&self, raw_nanos: u64) -> Timestamp {
         Timestamp::from_nanos(raw_nanos.saturating_add_signed(self.host.slew_nanos))

@@ -61,11 +61,6 @@ impl DatagramFlows {
         }
     }
 
-    /// Starts to load the flows that a search examines first.
-    pub(crate) fn prefetch_first(&self) {
-        nestgate_wire::prefetch_value(&self.0[..self.0.len().min(4)]);
-    }
-
     pub(crate) fn iter(&self) -> impl Iterator<Item = &DatagramFlow> {
         self.0.iter()
     }

@@ -132,11 +132,6 @@ impl ReceiptLog {
         true
     }
 
-    /// Starts to load the entry that the next datagram in order extends.
-    pub(crate) fn prefetch_newest(&self) {
-        self.entries.back().into_iter().for_each(nestgate_wire::prefetch_value);
-    }
-
     pub(crate) fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

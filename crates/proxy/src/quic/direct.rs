@@ -3,7 +3,6 @@
 //! loss recovery would only cost CPU time (`journal/capacity.md`).
 
 use bytes::{Buf, Bytes, BytesMut};
-use nestgate_wire::prefetch_value;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 
 use super::segment::SEGMENT_MARKER;
@@ -100,16 +99,6 @@ impl DirectChannel {
             tag.expect("a frame is far below the length limit of AES-GCM").as_ref(),
         );
         self.sent_count += 1;
-    }
-
-    /// Starts to load what [`seal_packet`](Self::seal_packet) reads.
-    pub(crate) fn prefetch_send_key(&self) {
-        prefetch_value(&self.sent_count);
-        prefetch_value(&self.send_key);
-    }
-
-    pub(crate) fn prefetch_receive_key(&self) {
-        prefetch_value(&self.receive_key);
     }
 
     /// Returns the frame of a packet that is authentic and new.

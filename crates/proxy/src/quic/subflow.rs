@@ -405,14 +405,9 @@ impl Subflow {
         true
     }
 
-    pub(crate) fn get_direct_channel(&self) -> Option<&DirectChannel> {
-        self.direct.as_deref()
-    }
-
     /// Returns the frame of a direct packet that is authentic and new, and whether it follows a gap.
     pub(crate) fn open_direct_packet(&mut self, packet: BytesMut) -> Option<(Bytes, bool)> {
         let direct = self.direct.as_mut()?;
-        direct.prefetch_receive_key();
         let missing_count = direct.get_missing_count();
         let frame = direct.open_packet(packet)?;
         self.unanswered_since = None;

@@ -196,12 +196,6 @@ impl SubflowSet {
         }
     }
 
-    /// Starts to load the key of the subflow's next direct packet.
-    pub(crate) fn prefetch_send_key(&self, index: SubflowIndex) {
-        let direct = self.slots[index.0].current.as_ref().and_then(|it| it.get_direct_channel());
-        direct.into_iter().for_each(|direct| direct.prefetch_send_key());
-    }
-
     pub(crate) fn is_usable(&self, index: SubflowIndex) -> bool {
         self.slots[index.0].current.as_ref().is_some_and(|subflow| subflow.is_usable())
     }

@@ -1,7 +1,7 @@
 //! The call stage of a session: datagrams in both directions, which need no turn.
 
 use bytes::{Bytes, BytesMut};
-use nestgate_wire::{Class, Timestamp, prefetch_value, split_record};
+use nestgate_wire::{Class, Timestamp, split_record};
 
 use super::Session;
 use crate::datagram::{DatagramRefusal, ReceivedDatagram};
@@ -39,15 +39,13 @@ impl Session {
         traffic_class: u8,
         payload: &[u8],
     ) -> Result<(), DatagramRefusal> {
-        self.datagrams.prefetch_call_state();
         self.record_payload(now);
         let profile = self.flows.refresh_datagram_flow(now, flow).ok_or(DatagramRefusal::NoPath)?;
         let class = profile.class;
         let path = self.find_datagram_path(profile).ok_or(DatagramRefusal::NoPath);
         let result = path.and_then(|path| {
-            match class {
-                Class::Voice => self.prefetch_call_path(path),
-                _ => self.wake_pinned_path(class),
+            if class != Class::Voice {
+                self.wake_pinned_path(class);
             }
             if !self.check_queue_headroom(class, self.datagrams.get_queued_bytes(class))
                 && self.datagrams.is_flow_queued(class, flow)
@@ -105,8 +103,6 @@ impl Session {
         path: usize,
         mut packet: BytesMut,
     ) -> DirectInput {
-        self.flows.datagram_flows.prefetch_first();
-        self.peer.receipts.prefetch_newest();
         let Some(&generation) = packet.last() else { return DirectInput::Dropped };
         packet.truncate(packet.len() - 1);
         let subflow = self.subflows.find(SubflowIndex::new(path, Class::Voice), generation);
@@ -197,17 +193,5 @@ impl Session {
     fn find_datagram_path(&self, profile: FlowProfile) -> Option<usize> {
         let path = self.routes.pinned[profile.class as usize];
         path.filter(|&path| !profile.realtime || self.routes.realtime_capable[path])
-    }
-
-    /// Starts to load what [`send_calls`](Self::send_calls) needs. The owner first queues the datagrams
-    /// of all sessions, so the cache misses overlap with that work.
-    fn prefetch_call_path(&mut self, path: usize) {
-        prefetch_value(&self.adjusted_routes);
-        prefetch_value(&self.subflows.timers);
-        prefetch_value(&self.paths[path].pacer);
-        prefetch_value(&self.paths[path].age_bound);
-        prefetch_value(&self.paths[path].controller.signal.peak_queue_delay);
-        self.copies.queues[Class::Voice as usize].prefetch_oldest();
-        self.subflows.prefetch_send_key(SubflowIndex::new(path, Class::Voice));
     }
 }

@@ -2,19 +2,12 @@
 
 use std::time::Duration;
 
-use nestgate_wire::{Class, PathSignal, Timestamp, prefetch_value};
+use nestgate_wire::{Class, PathSignal, Timestamp};
 
 use super::Session;
 use crate::scheduler::PathSender;
 
 impl Session {
-    /// Starts to load what a signal of `path` reads.
-    pub fn prefetch_path(&self, path: usize) {
-        prefetch_value(&self.paths[path].controller);
-        prefetch_value(&self.paths[path].pacer);
-        prefetch_value(&self.subflows.timers);
-    }
-
     /// Takes the outer layer's measurements of a path.
     pub fn handle_signal(&mut self, now: Timestamp, path: usize, mut signal: PathSignal) {
         // A sample that began before the change of hub includes the time that it was a standby.
