@@ -44,8 +44,10 @@ pub(crate) struct Stream {
     pub(crate) delivered: Delivery,
     /// The value of `delivered` that the sender was last told.
     pub(crate) announced: Delivery,
-    /// Whether the next report first asks the driver what is delivered.
-    pub(crate) is_confirmation_deferred: bool,
+    /// Whether its confirmation or its write waits for the next report.
+    pub(crate) awaits_report: bool,
+    /// The large packets that its chunks have ended since the local application last wrote.
+    pub(crate) large_packet_count: u8,
 }
 
 impl Stream {

@@ -31,7 +31,7 @@ use self::deferral::DeferredMessages;
 pub(crate) use self::handover::FlowTableState;
 use self::isolation::OwnerState;
 pub use self::receive::Confirmation;
-use self::receive::DeferredConfirmations;
+use self::receive::DeferredStreams;
 use self::reopening::Reopening;
 use self::shedding::Shedding;
 use self::window::Window;
@@ -123,7 +123,7 @@ pub struct FlowTable {
     /// The flows with deliveries that the peer has not been told, and their bytes.
     unannounced: Vec<FlowId>,
     unannounced_bytes: u64,
-    deferred_confirmations: DeferredConfirmations,
+    deferred_streams: DeferredStreams,
     /// The bytes in all send and receive buffers: now, at the last measurement of usage, and the
     /// most since then.
     buffered_bytes: usize,
@@ -161,7 +161,7 @@ impl FlowTable {
             is_single_path: [false; 4],
             unannounced: Vec::new(),
             unannounced_bytes: 0,
-            deferred_confirmations: DeferredConfirmations::default(),
+            deferred_streams: DeferredStreams::default(),
             buffered_bytes: 0,
             measured_bytes: 0,
             peak_bytes: 0,

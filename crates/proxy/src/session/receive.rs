@@ -10,7 +10,7 @@ use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow_descriptor::FlowId;
 use crate::message::DatagramHeader;
-use crate::quic::chunk::{StreamItem, split_chunk};
+use crate::quic::chunk::StreamItem;
 use crate::quic::direct::is_direct_packet;
 use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::SubflowIndex;
@@ -126,11 +126,7 @@ impl Session {
                             number,
                         );
                         self.peer.unreported_bytes += frame.len() as u64;
-                        let mut chunks = payload;
-                        while !chunks.is_empty() {
-                            let (flow, offset, data) = split_chunk(&mut chunks)?;
-                            self.flows.receive_chunk(now, flow, offset, data)?;
-                        }
+                        self.flows.receive_chunks(now, payload)?;
                     }
                     DatagramHeader::Retired { instance } => {
                         if instance == self.subflows.local_instance {

@@ -114,7 +114,7 @@ impl Session {
         if now < report_at {
             return report_at;
         }
-        if self.flows.request_confirmations() {
+        if self.flows.request_confirmations(batch_time) {
             return now;
         }
         let preferred = self.peer.clock_sample_path.take().into_iter().chain(self.routes.control);

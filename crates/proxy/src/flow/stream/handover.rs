@@ -80,7 +80,8 @@ impl From<StreamState> for Stream {
             final_length: state.final_length,
             delivered: state.delivered,
             announced: state.announced,
-            is_confirmation_deferred: false,
+            awaits_report: false,
+            large_packet_count: 0,
         }
     }
 }

@@ -9,7 +9,6 @@ use nestgate_wire::{ResetReason, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::FlowTable;
-use crate::event::SessionEvent;
 use crate::flow_descriptor::FlowId;
 use crate::message::ControlMessage;
 
@@ -68,8 +67,8 @@ impl FlowTable {
                 written_length: flow.stream.send.get_end(),
                 is_forwarded: false,
             });
-            if flow.stream.is_confirmation_deferred {
-                self.events.push_back(SessionEvent::ConfirmationRequested(id));
+            if flow.stream.awaits_report {
+                flow.resume_driver(id, &mut self.events);
             }
             self.complete_abort(id);
         }

@@ -614,7 +614,7 @@ fn consume_first_bytes(pair: &mut Pair, class: Class) -> (FlowId, Confirmation) 
 fn report_waits_once_for_deferred_confirmations_and_acknowledges_only_confirmed_bytes() {
     let mut pair = Pair::new();
     assert_eq!(consume_first_bytes(&mut pair, Class::Payment).1, Confirmation::Immediate);
-    assert!(!pair.tables[CONNECTOR].request_confirmations());
+    assert!(!pair.tables[CONNECTOR].request_confirmations(Duration::ZERO));
     let (id, confirmation) = consume_first_bytes(&mut pair, Class::Video);
     assert_eq!(confirmation, Confirmation::Deferred);
     pair.tables[SHOP].write_stream(id, &[7; 50]);
@@ -622,12 +622,13 @@ fn report_waits_once_for_deferred_confirmations_and_acknowledges_only_confirmed_
     assert_eq!(pair.tables[SHOP].get_acknowledged_length(id), Some(0));
 
     let table = &mut pair.tables[CONNECTOR];
-    assert!(table.has_unannounced_deliveries() && table.request_confirmations());
-    assert_eq!(Vec::from_iter(table.events.drain(..)), [SessionEvent::ConfirmationRequested(id)]);
+    assert!(table.has_unannounced_deliveries() && table.request_confirmations(Duration::ZERO));
+    let expected = [SessionEvent::ConfirmationRequested(id), SessionEvent::Readable(id)];
+    assert_eq!(Vec::from_iter(table.events.drain(..)), expected);
     table.confirm_delivery(id, 60, false);
     // A further write does not postpone that report again, and the next report asks for it.
     table.consume_stream(id, 50);
-    assert_eq!([(); 2].map(|()| table.request_confirmations()), [false, true]);
+    assert_eq!([(); 2].map(|()| table.request_confirmations(Duration::ZERO)), [false, true]);
     pair.exchange();
     assert_eq!(pair.tables[SHOP].get_acknowledged_length(id), Some(60));
 }
@@ -658,4 +659,60 @@ fn bytes_that_no_driver_reads_do_not_keep_their_packet() {
     assert!(!packet.is_unique());
     table.release_packets(open_id);
     assert!(packet.is_unique());
+}
+
+/// Passes the connector a packet with chunks of `lengths`, and returns the bytes that its driver writes.
+fn receive_packet(table: &mut FlowTable, lengths: &[(FlowId, usize)]) -> Vec<(FlowId, usize)> {
+    let mut packet = Vec::new();
+    for &(id, length) in lengths {
+        let offset = table.flows[&id].stream.get_received_offset();
+        crate::quic::chunk::encode_chunk_header(id, offset, length, &mut packet);
+        packet.resize(packet.len() + length, 7);
+    }
+    table.receive_chunks(table.advanced_at, packet.into()).unwrap();
+    write_readable_streams(table)
+}
+
+fn write_readable_streams(table: &mut FlowTable) -> Vec<(FlowId, usize)> {
+    let mut writes = Vec::new();
+    while let Some(event) = table.events.pop_front() {
+        if let SessionEvent::Readable(id) = event {
+            let length = table.flows[&id].stream.readable.get_length();
+            table.consume_stream(id, length);
+            writes.push((id, length));
+        }
+    }
+    writes
+}
+
+#[test]
+fn busy_receiver_joins_the_parts_of_a_one_way_chunk_until_the_next_report() {
+    const BATCH_TIME: Duration = Duration::from_millis(4);
+    let mut pair = Pair::new();
+    let [a, b] = [(); 2].map(|()| consume_first_bytes(&mut pair, Class::Video).0);
+    let table = &mut pair.tables[CONNECTOR];
+    let send_report = |table: &mut FlowTable, batch_time| {
+        while table.request_confirmations(batch_time) {}
+        write_readable_streams(table)
+    };
+    send_report(table, BATCH_TIME);
+    for id in [a, b].repeat(32) {
+        assert_eq!(receive_packet(table, &[(id, 5000)]), [(id, 5000)]);
+    }
+    assert_eq!(receive_packet(table, &[(a, 14_000)]), []);
+    assert_eq!(receive_packet(table, &[(a, 2000), (b, 12_000)]), [(a, 16_000)]);
+    assert_eq!(send_report(table, BATCH_TIME), [(b, 12_000)]);
+
+    // A long write, a short packet, an answer, a reset and an idle worker each end the wait.
+    assert_eq!(receive_packet(table, &[(a, 20_000)]), []);
+    assert_eq!(receive_packet(table, &[(a, 20_000)]), [(a, 40_000)]);
+    assert_eq!(receive_packet(table, &[(a, 1000)]), [(a, 1000)]);
+    table.write_stream(a, b"answer");
+    assert_eq!(receive_packet(table, &[(a, 5000)]), [(a, 5000)]);
+    send_report(table, Duration::ZERO);
+    assert_eq!(receive_packet(table, &[(b, 5000)]), [(b, 5000)]);
+    send_report(table, BATCH_TIME);
+    assert_eq!(receive_packet(table, &[(b, 5000)]), []);
+    table.handle_abort(pair.now, b, None);
+    assert_eq!(write_readable_streams(table), [(b, 5000)]);
 }
