@@ -54,6 +54,18 @@ impl<State> SessionTable<State> {
         true
     }
 
+    /// Prefetches what [`prefetch_packet`](Self::prefetch_packet) reads.
+    pub(crate) fn prefetch_joiner(&self, index: usize, path: usize) {
+        self.receive_stage.joiners[index].prefetch_entry(path);
+    }
+
+    /// Prefetches what [`receive_packet`](Self::receive_packet) touches for a segment of `length` bytes.
+    pub(crate) fn prefetch_packet(&mut self, index: usize, path: usize, length: usize) {
+        if self.receive_stage.joiners[index].prefetch_buffer(path, length) {
+            self.peers[index].session.prefetch_stream_state(path);
+        }
+    }
+
     pub(super) fn peek_stream(&self, flow: FlowHandle) -> Option<StreamView<'_>> {
         let (index, id) = *self.flows.get(&flow)?;
         let (slices, finished) = self.peers[index].session.flows.peek_stream(id)?;

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
-use nestgate_wire::{MAX_PATHS, Timestamp};
+use nestgate_wire::{MAX_PATHS, Timestamp, prefetch_value};
 
 /// The last byte of a segment. In a whole packet that byte is the subflow's generation, which
 /// never has this value.
@@ -76,6 +76,20 @@ impl SegmentJoiner {
         }
         let packet = self.newest[path].take_if(|packet| packet.add_segment(now, index, data));
         packet.map(|packet| packet.bytes)
+    }
+
+    /// Prefetches what the next segment from `path` reads.
+    pub fn prefetch_entry(&self, path: usize) {
+        prefetch_value(&self.newest[path]);
+    }
+
+    /// Prefetches the memory that the next segment from `path` fills, which has `length` bytes.
+    /// Returns whether that segment probably completes a packet.
+    pub fn prefetch_buffer(&mut self, path: usize, length: usize) -> bool {
+        let Some(packet) = &mut self.newest[path] else { return false };
+        let spare = packet.bytes.spare_capacity_mut();
+        prefetch_value(&spare[..length.min(spare.len())]);
+        packet.next_index + 1 == packet.key.segment_count
     }
 
     /// Frees the packets that have expired. Otherwise only a later packet does.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_wire::{Class, MAX_PATHS, PathSignal, PublicKey, Routes, Timestamp};
+use nestgate_wire::{Class, MAX_PATHS, PathSignal, PublicKey, Routes, Timestamp, prefetch_value};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -130,6 +130,11 @@ impl SubflowSet {
             is_hub_saturated: false,
             rng,
         }
+    }
+
+    pub(crate) fn prefetch_slot(&self, index: SubflowIndex) {
+        prefetch_value(&self.slots[index.0]);
+        prefetch_value(&self.timers);
     }
 
     pub(crate) fn renew_instance(&mut self) {
