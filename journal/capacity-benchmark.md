@@ -1,0 +1,50 @@
+# A capacity benchmark with loss, other mixes and several hubs
+
+This continues [capacity.md](capacity.md). Figures are from namespaces on one machine.
+
+## Problem
+
+The benchmark had one mix, one hub and lossless fiber, and gave only whole cores. The same gateways carried a third to a half as much per core on other
+mixes. The lab offered 525 shops on 32 cores, and many runs near the capacity were void.
+
+## Options
+
+| subject | option | verdict |
+| --- | --- | --- |
+| interrupts | idle time in `/proc/stat` | No: this kernel counts an idle core's interrupts as idle |
+| | **a `SCHED_IDLE` thread that spins on the interrupts' core, and sums its gaps over 1 µs** | Kept. It read 0.035 on an idle core of a busy machine, and includes steal time |
+| | the same on every core | Not built: it would change a worker's wake-ups. Interrupts that share a worker's core are not reported |
+| cores | a number of cores and of connectors | Replaced by `--layouts`, which also gives several hubs |
+| the lab's cost | a faster lab | Not done. At 220 shops it took 29 millicores a shop on a Xeon: 54% in hosted shops, 22% in the emulator, 15% in generators and 8% in shop processes. No function in user space had over 4% of it |
+| | **no drops at a full veth ring** | Kept (`f645cc4f`). The ring has 256 entries, and the harness dropped 3,629 packets in that run, which the gateways take for loss. Packets now wait up to 5 ms |
+
+The lab still reserves one of its own cores for each worker, which stays idle once the benchmark has moved that worker.
+
+The first series on an idle machine was lost: it lacked `nft`, each start failed after 60 s, and the search took that for a load that was not carried.
+The benchmark now ends with the error.
+
+## Method of the runs
+
+An idle guest with 32 AMD EPYC cores, release builds, 7 s of warm-up and 4 s of traffic. The layout is `hub,connector,connector,interrupts` unless stated.
+"0.2.1" is `a86962d9` with `f645cc4f` applied to its emulator, so both builds have the same links and its gateways are unchanged. Hosted shops run each
+build's own code. Cells have the shops, the delivered percentage, voice in ms, and the millicores a shop of hub + connectors + interrupts. Over 100% is a
+backlog of the warm-up. Carried loads are bold, and a star marks a void run.
+
+## The first stages of the fast path, `7d1ff798`
+
+One run per load. "No end" means that the drain had not ended after 14 s, when the benchmark stops the lab.
+
+| mix | 0.2.1 | `7d1ff798` |
+| --- | --- | --- |
+| fleet | 280: 82, 18, 2.8 + 7.1 + 2.2. With 4 to 7 cores of steal: 240: 62, 195\*; 200: 92, 57\* | **240**: 109, 14, 3.4 + 7.6 + 2.5; 320 and 400: no end |
+| fleet, 0.1% loss | 240: 91, 18\*, 3.1 + 8.2 + 2.5; 200: 98, 19; with 6 cores of steal **160**: 107, 42\* | 280: 92, 16, 2.9 + 7.1 + 2.1; 360: no end |
+| fleet, `hub+interrupts,connector,connector,connector` | 300: 50, 31, with invariant 2 violated | |
+| fleet, `hub,hub+interrupts,connector,connector` | | 400 and 480: no end |
+| fleet, two hubs and four connectors on seven cores | | 700: no end, with full connectors and the lab at 16 cores |
+| downloads | 240: 80, 12, 2.8 + 8.2 + 1.3; 320: 33, 19 | 320: 88, 25, 2.2 + 6.1 + 0.9; 480: 19, 22, with invariant 2 violated |
+| uneven | **250**: 105, 14, 2.9 + 7.1 + 2.2 | 400: 90, 17, 2.1 + 4.7 + 1.7 |
+| realtime | **160**: 100, 18, 2.8 + 11.2 + 2.7; 210: 95, 18 | 210: 94, 18, 2.5 + 9.2 + 2.1; 310: 33, 16\*, with invariant 5 violated |
+| connections | **160**: 101, 9, 2.9 + 11.2 + 1.9; 210: 92, 14 | 210: 93, 11, 2.5 + 9.5 + 1.6; 260: 84, 24 |
+| voice, 20 calls a shop | **90**: 100, 9, 4.9 + 15.5 + 3.9; 120: 61, 170\*, with invariant 5 violated | 120: 78, 92\*; 180: 2\*; both with invariant 5 violated |
+
+With two connectors, they took 1.7 to 2.0 cores in every run that failed. Beyond the capacity, both builds deliver less than at it.
