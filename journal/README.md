@@ -109,6 +109,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [fast-path-uploads](fast-path-uploads.md) | the receive stage: batches, writes from the packet, confirmation at report time | |
 | [hub-datapath](hub-datapath.md) | the hub's redesigns, its receive ring, and each batching rule | partly: [priority](priority.md) has two rings |
 | [capacity](capacity.md) | capacity on given cores with the kernel counted; direct packets and other savings per call | |
+| [capacity-benchmark](capacity-benchmark.md) | the benchmark with loss, other mixes and several hubs, and its runs of the fast path | |
 | [shop-memory](shop-memory.md) | a shop's resident memory | |
 | [large-packets](large-packets.md) | large QUIC packets for video and bulk | |
 | [af-xdp](af-xdp.md) | AF_XDP at the hub, and why it was removed | |

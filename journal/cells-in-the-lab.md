@@ -35,3 +35,10 @@ The pause probes run at a hub's priority. A gateway that saturates its core can 
 
 Hubs' logs lose events with a killed hub, and exist in no simulation. A shop now emits an event, which reaches its flow log or the simulator's
 records. It counts only a change to another hub, whereas the log's `active hub changed` also has a new attachment to the same one.
+
+## On the loopback interface
+
+`scripts/run-fleet` ran `fleet-wide` with 36 shops and its faults within 30 s, as six lab processes with **6 hubs**, 6 connectors and one etcd cluster. All shared six
+cores of a busy machine, in a debug build, so this tests only the function. The invariants held, with no reset or failed payment. The run was void, and the report said
+why: the cores were 3 to 5% idle, and no shop's machines were on time. It counted 25 hub changes against 31 forced ones, which include 8 returns to the restarted hub. **No run with
+cells has used real machines yet.**
