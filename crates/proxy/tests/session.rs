@@ -859,6 +859,23 @@ fn deliveries_during_a_call_are_acknowledged_without_quic_unless_that_is_lost() 
 }
 
 #[test]
+fn one_voice_packet_follows_a_payment_in_quic_on_a_lossless_path() {
+    let mut pair = Pair::new();
+    let stream = pair.open_flow(SHOP, Transport::Tcp, Class::Payment);
+    let call = pair.start_call();
+    pair.sessions[SHOP].flows.write_stream(stream, &[7; 20]);
+    pair.run_for(5, |_, _| false);
+    let quic_count = Cell::new(0);
+    // The payment gets no receipt meanwhile.
+    pair.run_call(call, 100, |sender, packet| {
+        let is_voice = sender == SHOP && packet.realtime && packet.payload.len() > 172;
+        quic_count.set(quic_count.get() + u32::from(is_voice && !is_direct_packet(packet.payload)));
+        sender == CONNECTOR && is_direct_packet(packet.payload)
+    });
+    assert_eq!(quic_count.get(), 1);
+}
+
+#[test]
 fn opening_does_not_wait_for_a_lost_direct_acknowledgement() {
     let mut pair = Pair::new();
     let stream = pair.open_flow(SHOP, Transport::Tcp, Class::Bulk);

@@ -1,6 +1,8 @@
 //! What each datagram needs of its flow, in one cache line per flow.
 
-use nestgate_wire::Timestamp;
+use std::collections::VecDeque;
+
+use nestgate_wire::{SpareCapacity, Timestamp};
 
 use super::receiver::DatagramReceiver;
 use crate::flow_descriptor::{FlowId, FlowProfile};
@@ -20,9 +22,9 @@ pub(crate) struct DatagramFlow {
 
 const _: () = assert!(size_of::<DatagramFlow>() == 64);
 
-/// The datagram flows of a session, sorted by identifier.
+/// The datagram flows of a session, sorted by identifier. Most begin at the back and end at the front.
 #[derive(Default)]
-pub(crate) struct DatagramFlows(Vec<DatagramFlow>);
+pub(crate) struct DatagramFlows(VecDeque<DatagramFlow>);
 
 impl DatagramFlows {
     pub(crate) fn find(&self, id: FlowId) -> Option<&DatagramFlow> {
@@ -55,9 +57,7 @@ impl DatagramFlows {
     pub(crate) fn remove_flow(&mut self, id: FlowId) {
         if let Ok(index) = self.search_index(id) {
             self.0.remove(index);
-            if self.0.capacity() > 4 * self.0.len() {
-                self.0.shrink_to(2 * self.0.len());
-            }
+            self.0.release_spare_capacity();
         }
     }
 
