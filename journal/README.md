@@ -106,6 +106,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [batching](batching.md) | the cost of a packet | partly: [datapath-cost](datapath-cost.md) |
 | [datapath-cost](datapath-cost.md) | each redesign of the data path, and the roofline | partly: [capacity](capacity.md) replaces its measure of cost |
 | [connector-cost](connector-cost.md) | the connector's redesigns: merged acknowledgements, coalescing and buffers | partly: [capacity](capacity.md) collects streams for longer |
+| [fast-path](fast-path.md) | three stages under the session; the call stage; prefetching and a lower fixed cost, which failed | |
 | [fast-path-uploads](fast-path-uploads.md) | the receive stage: batches, writes from the packet, confirmation at report time | |
 | [hub-datapath](hub-datapath.md) | the hub's redesigns, its receive ring, and each batching rule | partly: [priority](priority.md) has two rings |
 | [capacity](capacity.md) | capacity on given cores with the kernel counted; direct packets and other savings per call | |
