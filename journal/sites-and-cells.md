@@ -67,3 +67,44 @@ Cells alone leave the pings. A hub pinged a leg every 30 ms if any shop watched 
 - The idle pool's cost was not the mesh's keepalive, as was assumed. Each `PoolClock` drew feedback, and that drew the next `PoolClock`, 30 to 40 times a second
   in each tunnel. That exchange now ends a second after the last passed packet.
 
+## Results
+
+Simulated, with `scenarios/sites/`:
+
+| what | result |
+| --- | --- |
+| 40 shops on fiber, three sites 25 to 70 ms apart; four seeds | all within 3.5 ms of their best route: at the start, during a site's loss, and 60 s after its return |
+| the same on LTE alone, with 10 ms of jitter each way and 0.5% loss; three seeds | within 5 ms: **92% in the first 9 s**, 99% during the loss, 99% after the return |
+| a hub's crash, with the standby 6 to 14 ms farther; four seeds | payments stall for 58 to 66 ms; all shops are back in their site within 60 s |
+| fuzzers, on new seeds | no failure in 2,000 of `overlap` and 700 of `mixed`, as in 0.2.1; none in 600 of the new `sites` |
+
+The first choice on LTE rests on one sample per site. More would delay every start by several round trips, so a new tunnel gets eight pings
+afterwards, and the shop corrects its choice within a minute.
+
+Namespaces on one busy machine, development builds, one run each:
+
+| an idle connector worker | among 12 connectors | among 2 | ratio of CPU time |
+| --- | --- | --- | --- |
+| 0.2.1 | 0.057 cores, 672 packets/s | 0.013, 76 | 4.5 |
+| without the endless `PoolClock` | 0.012, 68 | 0.004, 11 | 3.2 |
+| also with the keepalive that grows with the pool | 0.003, 11 | 0.003, 11 | 0.9 |
+
+The longer keepalive would delay the routes around a frozen connector, so a hub now tells all connectors when one falls silent.
+
+## What went wrong
+
+- **No return on LTE.** The better site's hub was too slow for calls to the *present* connector, and so counted as impaired, which kept the shop with that
+  connector. A hub that is only distant now counts as available, and routes are compared only to the current site's connectors.
+- **A call stayed in a site too far for it,** where it had reopened while its connector restarted. The fuzzer found that in its first 32 seeds.
+- **A shop started in the far site** if its cell's hub was down, because the site's next hub was dialled only after 2 s.
+- **A frozen site cost new payments 3.2 s,** against 2.1 s in 0.2.1. Each shop that attached to the successor restarted the hold time of its routes. It is now 2.2 s.
+- The hubs call the connectors of a returning site slow for about 10 s. That counted as an overload, and added a minute to the return.
+- The metric `route_added_ms` first took the hub with the most recent bytes, and so blamed shops for their searches.
+
+## Not built
+
+- A shop's worker at a hub or connector is still its identifier modulo their number. Busy shops on a full hub worker move to another hub of their site,
+  and open new flows on another connector. Open flows cannot change their connector's worker: the kernel's rules, the hubs and the pool all assume that
+  function. A site with one hub therefore sends them to the next site, even if another worker of that hub is idle.
+- The tunnels between connectors still form a full mesh, and a flow from the data centre still waits for the answer of the farthest site. Leases end both.
+- After a site's loss, a shop with flows there dials all hubs about four times in 30 s, in case the loss is a partition.

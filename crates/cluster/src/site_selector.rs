@@ -47,6 +47,8 @@ pub enum Condition {
 pub struct Observation {
     /// The least base RTT to its hubs, for each uplink that reaches one.
     pub rtts: [Option<Duration>; MAX_PATHS],
+    /// Whether those rest on several samples. With fewer, jitter inflates them.
+    pub has_settled_rtts: bool,
     /// The state of its hubs.
     pub hubs: Condition,
     /// The state of its connectors.
@@ -252,10 +254,17 @@ impl SiteSelector {
             self.home.get_or_insert(self.ranking[0].site.id);
         }
         for state in self.ranking.iter_mut().filter(|it| it.is_candidate()) {
-            let Observation { rtts, hubs, connectors } = observe_site(&state.site);
-            state.rtts = std::array::from_fn(|uplink| rtts[uplink].or(state.rtts[uplink]));
+            let Observation { rtts, has_settled_rtts, hubs, connectors } =
+                observe_site(&state.site);
+            for (known, rtt) in state.rtts.iter_mut().zip(rtts).filter(|it| it.1.is_some()) {
+                if has_settled_rtts || known.is_none() || rtt < *known {
+                    *known = rtt;
+                }
+            }
             (state.hubs, state.connectors) = (hubs, connectors);
-            state.load.record_state(now, hubs.min(connectors) == Condition::Full);
+            // Hubs report the connectors of a site that has just returned as slow, which is no overload.
+            let is_tracked = self.home == Some(state.site.id) || !state.load.has_capacity(now);
+            state.load.record_state(now, is_tracked && hubs.min(connectors) == Condition::Full);
         }
         self.rank_by_rtt();
         let is_probing = self.update_probe(now, cost, rng);

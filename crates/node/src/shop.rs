@@ -20,6 +20,7 @@ mod profile;
 mod rebinding;
 mod reporter;
 mod role;
+mod rtt_sampler;
 mod secondary;
 mod services;
 mod tcp_fallback;

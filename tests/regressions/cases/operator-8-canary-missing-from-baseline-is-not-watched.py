@@ -53,6 +53,8 @@ start_echo_server("host", ("127.0.0.1", 8080))
 assert wait_until(is_shop_served, 20) is not None, "set-up failed: no tunnel"
 run_setup("policy status --wait 20s")
 time.sleep(3)
+# Shops that start before their hub has a connector move to it within a minute.
+wait_until(lambda: len(set(get_active_hubs().values())) > 1, 60)
 hubs = get_active_hubs()
 idle_canary = next((name for name, hub in hubs.items() if hub != hubs["shop-1"]), None)
 assert idle_canary, "set-up failed: all shops are on one hub"

@@ -13,6 +13,7 @@ struct Fixture {
     now: Timestamp,
     rtts_ms: [f32; 3],
     connectors: [Condition; 3],
+    has_settled_rtts: bool,
     cost: ProbeCost,
     /// The time for which a site other than the home site and the standby's has been dialled.
     probe_time: Duration,
@@ -35,6 +36,7 @@ impl Fixture {
             now: Timestamp::ZERO,
             rtts_ms,
             connectors: [Condition::Available; 3],
+            has_settled_rtts: true,
             cost: ProbeCost::Unmetered,
             probe_time: Duration::ZERO,
             rng: StdRng::seed_from_u64(seed),
@@ -55,6 +57,7 @@ impl Fixture {
             if used.contains(&site.id) || dialled.contains(&site.id) {
                 observation.rtts[0] =
                     Some(Duration::from_secs_f32(self.rtts_ms[site.hubs[0]] / 1e3));
+                observation.has_settled_rtts = self.has_settled_rtts;
                 observation.hubs = Condition::Available;
             }
             if used[0] == site.id || watched.contains(&site.id) {
@@ -105,6 +108,15 @@ fn rtt_that_varies_within_the_hysteresis_moves_nothing() {
 }
 
 #[test]
+fn first_sample_of_a_new_tunnel_raises_no_rtt() {
+    let mut fixture = Fixture::new(1, 0, [20.0, 25.0, 60.0]);
+    (fixture.rtts_ms[0], fixture.has_settled_rtts) = (35.0, false);
+    assert_eq!(fixture.run_until_move(60), None);
+    fixture.has_settled_rtts = true;
+    assert!(fixture.run_until_move(60).is_some());
+}
+
+#[test]
 fn probe_finds_a_site_that_has_become_the_nearest() {
     let mut fixture = Fixture::new(1, 0, [20.0, 35.0, 60.0]);
     assert_eq!(fixture.run_until_move(7200), None);
@@ -123,6 +135,8 @@ fn shops_leave_a_failed_site_and_return_at_different_times() {
         assert!(fixture.run_until_move(21).is_some());
         assert_eq!(fixture.run_until_move(100), None);
         fixture.assert_home("c", SiteReason::PreferredFailed);
+        fixture.connectors[0] = Condition::Full;
+        assert_eq!(fixture.run_until_move(10), None);
         fixture.connectors[0] = Condition::Available;
         return_times.push(fixture.run_until_move(60).unwrap());
         fixture.assert_home("a", SiteReason::SiteRule);

@@ -93,6 +93,13 @@ impl Connector {
             let connector = pool.get_id();
             pool.send_to_all(&Message::ConnectorAlive { connector, worker_index, run_id, hub });
         }
+        // A shop that has just attached already waits for its route.
+        if let Some((known, attached)) =
+            control.reachability.attached_shops.as_mut().zip(reachability.attached_shops.as_ref())
+            && known.is_subset(attached)
+        {
+            known.clone_from(attached);
+        }
         if control.reachability != reachability {
             // The rest of a lost connector's site may have failed with it.
             if !reachability.connectors.is_superset(&control.reachability.connectors) {

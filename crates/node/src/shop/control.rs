@@ -52,7 +52,15 @@ impl Shop {
         let test_at = self.test_hubs(now);
         let connectors = self.list_session_connectors(now);
         self.failover.permitted_classes = self.list_permitted_classes();
-        compare_routes(now, &mut self.hubs.links, &connectors, &self.failover.permitted_classes);
+        // New calls do not use the connectors of a site that the shop has left.
+        let mut local_connectors = connectors.clone();
+        local_connectors.retain(|it| !self.services.is_in_other_site(it.id));
+        compare_routes(
+            now,
+            &mut self.hubs.links,
+            &local_connectors,
+            &self.failover.permitted_classes,
+        );
         let dial_at = self.hubs.update_links(now, active, &mut self.rng);
         self.search_needed_connectors(now);
         self.search_unmetered_hub(now);

@@ -64,6 +64,8 @@ pub(super) struct Failover {
     planned_before_overload: Option<Option<(GatewayId, Timestamp)>>,
     /// See [`Self::postpone_moves`].
     postponed_until: Timestamp,
+    /// See [`Self::skip_return_delay`].
+    undelayed_until: Timestamp,
     /// For each uplink and class: whether link rules and the budget permit it.
     pub(super) permitted_classes: [[bool; 4]; MAX_PATHS],
 }
@@ -150,10 +152,9 @@ impl Failover {
         self.postponed_until = time;
     }
 
-    /// Skips the random delay of the move to the most preferred hub with capacity.
-    pub(super) fn move_to_first_hub(&mut self, now: Timestamp, links: &[HubLink]) {
-        let first = links.iter().find(|link| link.get_state() == HubState::Up);
-        self.planned = first.map(|link| (link.dialer.hub, now));
+    /// A return to a more preferred hub that becomes possible soon after `now` has no random delay.
+    pub(super) fn skip_return_delay(&mut self, now: Timestamp) {
+        self.undelayed_until = now + MOVE_DELAY.start;
     }
 
     /// When a voluntary move is due.
@@ -388,6 +389,9 @@ impl Failover {
                 (HubState::Full, links.len(), Duration::ZERO..IMPAIRMENT_SPREAD)
             }
             HubState::Full => (HubState::Up, links.len(), MOVE_DELAY),
+            _ if now < self.undelayed_until => {
+                (HubState::Up, active, Duration::ZERO..IMPAIRMENT_SPREAD)
+            }
             _ => (HubState::Up, active, RETURN_DELAY),
         };
         let has_all_uplinks = |link: &HubLink| {

@@ -11,6 +11,7 @@ use nestgate_wire::{GatewayId, Impairment, MAX_PATHS, Role, Timestamp};
 use rand::rngs::StdRng;
 
 use super::hub_routes::RouteComparison;
+use super::rtt_sampler::RttSampler;
 use crate::dialer::Dialer;
 use crate::health::{LossCounts, RecentCounts};
 use crate::message::{Answer, ConnectorReport, MAX_WATCHED_CONNECTORS, MIN_STALL_COUNT};
@@ -82,6 +83,7 @@ pub(super) struct HubLink {
     pub(super) is_untested_since_failure: bool,
     /// Until then, each query comes with an impairment report.
     pub(super) reports_impairment_until: Timestamp,
+    pub(super) rtt_sampler: RttSampler,
     pub(super) load: LoadHistory,
     pub(super) routes: RouteComparison,
     /// When the pool last had a use for this link.
@@ -131,6 +133,7 @@ impl HubLink {
             is_untested_since_failure: false,
             recent_packets: Default::default(),
             reports_impairment_until: Timestamp::ZERO,
+            rtt_sampler: RttSampler::default(),
             load: LoadHistory::default(),
             routes: RouteComparison::default(),
             state: HubState::Connecting,

@@ -42,6 +42,8 @@ pub(super) struct HubPool {
     sites: Vec<(SiteId, Vec<usize>)>,
     /// The sites that need a tunnel, whatever the active hub and the standby are.
     pub(super) probed_sites: Vec<SiteId>,
+    /// Whether the shop's first flows wait for the RTT of a site.
+    pub(super) is_measuring: bool,
     /// In the order of `entries`.
     pub(super) links: Vec<HubLink>,
     searches: Vec<Search>,
@@ -84,6 +86,7 @@ impl HubPool {
             entries: Vec::new(),
             sites: Vec::new(),
             probed_sites: Vec::new(),
+            is_measuring: false,
             links: Vec::new(),
             searches: Vec::new(),
             route_search: None,
@@ -256,6 +259,7 @@ impl HubPool {
             _ if round.is_urgent && round.active.is_some() => URGENT_DIAL_GRACE,
             (Some(_), _) => REPLACEMENT_DIAL_GRACE,
             (None, None) if round.is_urgent => START_DIAL_GRACE,
+            (None, None) if self.is_measuring && !self.has_long_rtt => URGENT_DIAL_GRACE,
             (None, _) => DIAL_GRACE,
         };
         let grace_ends_at = link.get_change_time() + grace;

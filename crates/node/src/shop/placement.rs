@@ -79,10 +79,19 @@ impl Shop {
         let (active, cost) = (self.get_active_hub(), self.get_probe_cost());
         let has_started = active.is_some() || !self.sessions.peers.is_empty();
         let selector = &mut self.placement.selector;
+        for link in self
+            .hubs
+            .links
+            .iter_mut()
+            .filter(|_| selector.has_choice() && cost != ProbeCost::OverBudget)
+        {
+            link.dialer.tunnel.iter_mut().for_each(|tunnel| link.rtt_sampler.advance(now, tunnel));
+        }
         let watched_count = selector.iter_watched().count();
         let observe =
             |site: &Site| observe_site(&self.hubs, active, &self.services.unresponsive, site);
         let has_moved = selector.update(now, has_started, cost, observe, &mut self.rng);
+        self.hubs.is_measuring = !has_started && selector.is_measuring();
         self.hubs.probed_sites = selector.iter_dialled().map(|site| site.id).collect();
         if selector.iter_watched().count() > watched_count {
             self.hubs.links.iter_mut().for_each(|link| link.needs_query = true);
@@ -97,7 +106,7 @@ impl Shop {
         }
         if let Some(status) = self.placement.selector.get_status().filter(|_| has_moved) {
             tracing::info!(site = status.home, reason = ?status.reason, "the home site has changed");
-            self.failover.move_to_first_hub(now, &self.hubs.links);
+            self.failover.skip_return_delay(now);
         }
     }
 
@@ -184,6 +193,8 @@ fn observe_site(
         HubState::Up => Condition::Available,
         HubState::Recovering if active == Some(link.dialer.hub) => Condition::Available,
         HubState::Recovering | HubState::Full => Condition::Full,
+        // It is only far from the present connector, which a move to its site would replace.
+        HubState::Impaired if link.get_impairment().is_none() => Condition::Available,
         _ => Condition::Failed,
     };
     let responsive = site.connectors.iter().filter(|id| !unresponsive.contains(id));
@@ -194,6 +205,9 @@ fn observe_site(
     });
     Observation {
         rtts,
+        has_settled_rtts: links
+            .clone()
+            .any(|link| link.is_healthy() && link.rtt_sampler.has_settled()),
         hubs: links.map(get_hub_condition).max().unwrap_or_default(),
         connectors: working.take(WATCHED_PER_SERVICE).max().unwrap_or_default(),
     }
