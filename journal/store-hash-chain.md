@@ -44,8 +44,17 @@ Two restores of one backup give the same identifiers to the cluster and to its m
 | **remove them before a member of a restored cluster admits clients** | |
 
 etcd persists a removal, and refuses that identifier without a quorum too. So no write is confirmed while a member of another
-restore can vote. The absent member later rejoins as a learner. This deleted the check of the member list. The cost is a wait of 5 s
-if a member misses the restore. Until it rejoins, the two others are both needed, as they were before.
+restore can vote. The absent member later rejoins as a learner. The cost is a wait of 5 s if a member misses the restore.
+
+An independent test found two regressions of the bare removal. Both cases pass on 0.2.1.
+
+| case | cause | fix |
+| --- | --- | --- |
+| `restore-2` | five members shrank to three, so two disks confirmed a push | a *placeholder*, a voter with a new identifier, takes each removed member's address |
+| `restore-3` | a restored member that started late needed both others to rejoin, so one lost disk ended the store. A backup needs a quorum too | without a quorum, it starts as its placeholder if its data still has Raft's first term, and so has never voted |
+
+The first attempt recognized a placeholder by its missing name, but a restored member has none either, so every restore stalled. The late
+member now compares the listed identifier with that of its data. It reads the list from a peer port, which answers without a quorum.
 
 `restore-1` had counted a cluster that commits nothing as a pass. It now also requires that all three members recover and accept a push,
 and `recheck-7` that the correct member keeps serving. Both failed on 0.2.1 in one run each: one member served version 12 of 20, and
@@ -132,6 +141,10 @@ signer's key and role, and the hash of an audit entry, and gateways of this rele
 `CommitRecord` extends the encoding of 0.2.1's optional log, so files, proofs and stored values keep their layout. A program of 0.2.1
 verifies a new commit's inventory, and takes its record for absent. It then keeps revocations after a fork, but merges nothing else until
 a new operator signs the merge. Its own commit restarts the chain. `fork-1` runs both releases on one store.
+
+An independent test found two losses there. A hub of 0.2.1 writes a lost commit to the proof without its record, and the next push named
+it as a parent without having merged it (`fork-3`). So an ancestor without a hash no longer covers the commit with its record. And the file
+listed only the revocations that its other commits did not show, which 0.2.1 does not read (`fork-4`). It now lists all.
 
 ## Proofs
 

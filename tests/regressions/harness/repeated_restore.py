@@ -9,10 +9,11 @@ MEMBERS = {}
 EXPECTED_STATE = 20, "revoked"
 
 
-def start_and_wait(numbers, timeout_s=60):
+def start_and_wait(numbers, timeout_s=60, options=()):
     expected_count = count_votes() + len(numbers)
     for number in numbers:
-        MEMBERS[number] = start_process("host", BINARY, "store", "run", f"d/etcd/member-{number}")
+        directory = f"d/etcd/member-{number}"
+        MEMBERS[number] = start_process("host", BINARY, "store", "run", directory, *options)
     wait_until(lambda: count_votes() >= expected_count, timeout_s)
 
 

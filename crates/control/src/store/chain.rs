@@ -135,9 +135,10 @@ impl Ancestry {
         ancestry
     }
 
-    /// Whether an ancestor has `sequence`, and a hash that agrees with `hash` as far as both go.
+    /// Whether an ancestor has `sequence`, and the start of `hash` unless that is empty. An ancestor
+    /// without a hash was merged without its record, so the commit with that record can have more changes.
     pub(super) fn has_commit(&self, sequence: u64, hash: &[u8]) -> bool {
-        let agrees = |other: &[u8]| hash.starts_with(other) || other.starts_with(hash);
+        let agrees = |other: &[u8]| hash.is_empty() || !other.is_empty() && hash.starts_with(other);
         sequence <= self.start || self.commits.iter().any(|it| it.0 == sequence && agrees(&it.1))
     }
 
@@ -235,6 +236,11 @@ impl Commit {
         self.signed.signature.as_ref().map(|it| it.key_chain.clone()).unwrap_or_default()
     }
 
+    /// Release 0.2.1 drops a chained record from its copies.
+    pub(super) fn lacks_record(&self) -> bool {
+        matches!(self.signed.record, CommitRecord::Absent)
+    }
+
     /// Whether it has a successor of the key of `other`, or the same key and a higher sequence number.
     pub(super) fn is_newer_than(&self, other: &Self) -> bool {
         match self.signer == other.signer {
@@ -254,8 +260,7 @@ pub(super) fn sort_commits(commits: &mut Vec<Arc<Commit>>) {
     commits.sort_by_key(|commit| {
         // Two branches can have one sequence number, and every client must choose the same one.
         let signature = commit.signed.signature.as_ref().map(|it| it.signature.as_ref().to_vec());
-        let lacks_record = matches!(commit.signed.record, CommitRecord::Absent);
-        (Reverse(commit.get_sequence()), signature, lacks_record)
+        (Reverse(commit.get_sequence()), signature, commit.lacks_record())
     });
     commits.dedup();
     for index in 1..commits.len() {

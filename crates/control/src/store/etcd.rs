@@ -87,6 +87,16 @@ impl EtcdBackend {
         self.call_method_within(method, request, timeout)
     }
 
+    /// Returns the local member list of the first endpoint, which must be a peer port. Unlike the client
+    /// port, that answers without a quorum.
+    pub(super) fn read_local_members(&self) -> anyhow::Result<Vec<Value>> {
+        let endpoint = self.endpoints.first().context("`endpoints` is empty")?;
+        let builder = self.credentials.get_current().agent.get(format!("{endpoint}/members"));
+        let mut response =
+            builder.config().timeout_global(Some(RESPONSE_TIMEOUT)).build().call()?;
+        Ok(serde_json::from_slice(&response.body_mut().read_to_vec()?)?)
+    }
+
     /// Commits an entry in Raft's log that changes nothing, and that even a full store accepts.
     pub(super) fn commit_barrier(&self) -> anyhow::Result<()> {
         self.delete(BARRIER_KEY)

@@ -6,7 +6,7 @@
 //!
 //! | copy | records |
 //! | --- | --- |
-//! | the file | the newest commit and the claims; unproven revocations; its record and an empty table; the other commits |
+//! | the file | the newest commit and the claims; the revoked keys that it lacks; its record and an empty table; the other commits |
 //! | the proof | the newest commit and the claims; its record; the other commits |
 
 use std::collections::BTreeMap;
@@ -108,9 +108,11 @@ impl Store {
             return Ok(());
         };
         let [first, others] = encode_commits(&verified.commits, &verified.claims)?;
+        let signed_keys = &verified.get_newest().get_inventory().revoked_keys;
         let bytes = [
             first,
-            encode_record(&verified.unproven_revocations)?,
+            // Release 0.2.1 cannot derive them, as it reads none of the other commits.
+            encode_record(&(&verified.merged.inventory.revoked_keys - signed_keys))?,
             encode_record(&(&verified.get_newest().signed.record, MergedChanges::new()))?,
             others,
         ]

@@ -7,6 +7,7 @@ mod certificate;
 mod filter;
 mod identity;
 mod launch;
+mod placeholder;
 mod program;
 mod recovery;
 mod renewal;
@@ -196,8 +197,7 @@ impl EtcdMember {
 
     fn build_command(&self, version: EtcdVersion, state: &str, initial_cluster: &str) -> Command {
         let client_url = format!("https://{}", self.addresses[self.index]);
-        let peer = (self.find_peer_credentials())
-            .unwrap_or_else(|| build_client_config(&self.directory, [].iter()));
+        let peer = self.get_peer_credentials();
         let mut command = Command::new("etcd");
         self.add_identity_arguments(&mut command, initial_cluster);
         command
@@ -206,7 +206,7 @@ impl EtcdMember {
             // Compaction by revision runs only every five minutes, and imports are large.
             .args(["--auto-compaction-mode=periodic", "--auto-compaction-retention=15s"])
             // The check would keep a member out while any other is down. A member removes only
-            // itself, while it is stopped, and adds only a learner: neither can cost the quorum.
+            // stopped ones, and adds a voter only while a majority runs: neither can cost the quorum.
             .arg("--strict-reconfig-check=false")
             // A host with several addresses may not connect from the one in its certificate.
             .arg(version.get_peer_address_flag())
@@ -226,6 +226,11 @@ impl EtcdMember {
     /// The first release wrote none, and used the clients' authority for peers too.
     fn find_peer_credentials(&self) -> Option<EtcdConfig> {
         Some(build_peer_config(&self.directory)).filter(|paths| paths.ca_file.exists())
+    }
+
+    fn get_peer_credentials(&self) -> EtcdConfig {
+        (self.find_peer_credentials())
+            .unwrap_or_else(|| build_client_config(&self.directory, [].iter()))
     }
 
     fn add_identity_arguments(&self, command: &mut Command, initial_cluster: &str) {

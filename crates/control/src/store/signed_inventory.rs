@@ -247,8 +247,11 @@ impl Store {
                 .keys()
                 .any(|it| !proof.claims.contains_key(it) && !stored_keys.contains(it))
         };
+        let is_proven = |commit: &Arc<Commit>| {
+            proven.iter().any(|it| it == commit && it.lacks_record() == commit.lacks_record())
+        };
         if !lost_commits.is_empty()
-            && (lost_commits.iter().any(|it| !proven.contains(it)) || has_lost_claim())
+            && (!lost_commits.iter().all(is_proven) || has_lost_claim())
             && let Err(error) = self.write_inventory_proof(&lost_commits, &verified.claims)
         {
             debug!("cannot write the proof of a rollback: {error:#}");

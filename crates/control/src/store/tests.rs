@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
 use super::backend::{Entry, Precondition, Watch, WatchScope};
-use super::chain::{Ancestry, SignedCommit};
+use super::chain::{Ancestry, CommitRecord, SignedCommit};
 use super::claim::Claims;
 use super::directory::DirectoryBackend;
 use super::*;
@@ -641,6 +641,48 @@ fn proof_with_the_log_of_another_inventory_changes_no_shop() {
     roll_back();
     second.write_inventory_proof(&[proof], &Claims::new()).unwrap();
     assert_eq!(second.read_inventory().unwrap().shops[0].group, "current");
+}
+
+/// Release 0.2.0 imported such names, which the merge must not take for one shop.
+#[test]
+fn merge_keeps_the_keys_of_shops_with_equal_folded_names() {
+    let directory = TempDir::new().unwrap();
+    let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+    push_hub_policy(&first);
+    change_inventory(&first, |inventory| add_shop(inventory, "Hauptstraße", "10.1.0.0/24", 0));
+    change_inventory(&first, |inventory| add_shop(inventory, "Hauptstrasse", "10.1.1.0/24", 1));
+    let roll_back = take_snapshot(&directory);
+    change_inventory(&first, |inventory| inventory.shops[0].group = "lost".to_owned());
+    roll_back();
+    apply_event(&second, ShopEvent::Commit);
+    assert_eq!(list_identities(&first), [0, 1].map(|it| Identity::Enrolled(create_device_key(it))));
+    assert_eq!(first.read_inventory().unwrap().shops[0].group, "lost");
+}
+
+#[test]
+fn proof_without_its_record_loses_no_change() {
+    for is_signed_first in [false, true] {
+        let directory = TempDir::new().unwrap();
+        let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+        push_hub_policy(&first);
+        apply_event(&first, ShopEvent::Import);
+        let roll_back = take_snapshot(&directory);
+        change_inventory(&first, |inventory| inventory.shops[0].group = "lost".to_owned());
+        let lost = first.read_inventory_state().unwrap().verified.get_newest().signed.clone();
+        roll_back();
+        apply_event(&second, ShopEvent::Commit);
+        let proof = SignedCommit { record: CommitRecord::Absent, ..lost };
+        let proof = Arc::new(proof.assume_signer(first.policy_key));
+        second.write_inventory_proof(&[proof], &Claims::new()).unwrap();
+        if is_signed_first {
+            change_inventory(&second, |_| ());
+        }
+        for client in [&first, &second] {
+            assert_eq!(client.read_inventory().unwrap().shops[0].group, "lost");
+        }
+        change_inventory(&second, |_| ());
+        assert_eq!(first.read_inventory_state().unwrap().verified.commits.len(), 1);
+    }
 }
 
 #[test]

@@ -21,8 +21,6 @@ pub(super) struct VerifiedInventory {
     pub(super) commits: Vec<Arc<Commit>>,
     /// Authentic claims of the commits' unused tokens.
     pub(super) claims: Claims,
-    /// The keys that this client has seen revoked, although `commits` and `claims` do not show it.
-    pub(super) unproven_revocations: BTreeSet<PublicKey>,
     pub(super) merged: MergedInventory,
 }
 
@@ -39,10 +37,10 @@ impl VerifiedInventory {
         let tokens = commits.iter().flat_map(|it| it.get_inventory().iter_unused_tokens());
         let token_keys: HashSet<_> = tokens.map(|token| token.public_key).collect();
         claims.retain(|token_key, _| token_keys.contains(token_key));
-        let mut verified = Self { commits, claims, unproven_revocations: BTreeSet::new(), merged };
+        let mut verified = Self { commits, claims, merged };
         if !revoked_keys.is_subset(&verified.merged.inventory.revoked_keys) {
-            verified.unproven_revocations = revoked_keys - &verified.build_inventory().revoked_keys;
-            verified.merged.inventory.revoked_keys.extend(&verified.unproven_revocations);
+            let unproven_keys = revoked_keys - &verified.build_inventory().revoked_keys;
+            verified.merged.inventory.revoked_keys.extend(unproven_keys);
             verified.merged.inventory.apply_revocations();
         }
         verified

@@ -25,7 +25,7 @@ impl EtcdBackend {
             && self.list_entries(revision)? == other.list_entries(revision)?)
     }
 
-    fn read_header_field(&self, name: &str) -> anyhow::Result<u64> {
+    pub(in crate::store) fn read_header_field(&self, name: &str) -> anyhow::Result<u64> {
         let response = self.call_method("kv/range", &json!({ "key": encode_key(BARRIER_KEY) }))?;
         Ok(get_integer(&response["header"][name]))
     }

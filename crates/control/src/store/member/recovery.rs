@@ -31,13 +31,13 @@ use crate::store::backend::Backend;
 use crate::store::etcd::{EtcdBackend, get_integer};
 
 /// The pause between attempts to reach the other members.
-const RETRY_DELAY: Duration = Duration::from_millis(250);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Far above the round trip between members, as etcd's election timeout is.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long running members get to elect a leader: five of etcd's longest election timeouts.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Far above the time that etcd takes to start.
-const MEMBER_START_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const MEMBER_START_TIMEOUT: Duration = Duration::from_secs(5);
 /// Another member's learner is removed if it runs, and is not promoted within this time.
 const LEARNER_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a member gets to catch up with its own data while the others have a quorum.
@@ -136,35 +136,8 @@ impl EtcdMember {
             self.leave_cluster(&peers, member)?;
             anyhow::bail!("its data differs from that of the other members");
         }
-        self.remove_unrestored_members()?;
+        self.replace_unrestored_members()?;
         delete_directory(&self.get_previous_directory())
-    }
-
-    /// In a restored cluster, removes the voters that have not started since the restore.
-    ///
-    /// Such a member may have the data of an earlier restore of the same backup, and so the same
-    /// identifiers, with which it could win an election. Once it is removed, etcd refuses its
-    /// messages, also after a restart without a quorum, and it rejoins as a learner.
-    fn remove_unrestored_members(&self) -> anyhow::Result<()> {
-        let cluster = self.connect_to_member(self.addresses[self.index])?;
-        if !cluster.read_untrusted(POLICY_KEY)?.is_some_and(|entry| entry.is_restored) {
-            return Ok(());
-        }
-        // A restore clears the client URLs, and a member publishes its own when it first has a quorum.
-        let is_absent = |it: &Value| it["clientURLs"][0].is_null() && it["isLearner"] != true;
-        let deadline = Instant::now() + MEMBER_START_TIMEOUT;
-        while let Some(member) = list_members(&cluster)?.into_iter().find(is_absent) {
-            if Instant::now() >= deadline {
-                warn!(
-                    "removing {}, which has not started since the restore",
-                    member["peerURLs"][0]
-                );
-                cluster.call_method("cluster/member/remove", &json!({ "ID": member["ID"] }))?;
-            }
-            std::thread::sleep(RETRY_DELAY);
-        }
-        // Members store that a removal is committed only together with the next entry.
-        cluster.commit_barrier()
     }
 
     /// Removes the running `member`, unless the others need its vote for their quorum.
@@ -280,13 +253,19 @@ impl EtcdMember {
                         if is_voter {
                             self.check_free_space(&peers)?;
                         }
-                        self.rejoin_as_learner(&peers, &mut learner_wait).map(Some)
+                        let result = self.rejoin_as_learner(&peers, &mut learner_wait);
+                        is_data_usable &= self.has_data()?;
+                        result.map(Some)
                     }
                 }
             } else if is_electing {
                 Err(anyhow::anyhow!("the other members have no leader"))
             } else if probes.iter().all(|probe| *probe == Probe::Unreachable) {
                 Err(anyhow::anyhow!("no other member's host is reachable"))
+            } else if is_data_usable && let Some(initial_cluster) = self.find_own_placeholder()? {
+                self.retire_data()?;
+                info!("joining as the placeholder that the restored cluster has added");
+                Ok(Some(initial_cluster))
             } else {
                 self.check_data(options).map(|()| None).context("the other members have no quorum")
             };
@@ -420,31 +399,40 @@ impl EtcdMember {
         if let Some(learner) = members.iter().find(is_other_learner) {
             self.remove_dead_learner(peers, learner, wait)?;
         }
-        let (directory, previous) = (self.get_etcd_directory(), self.get_previous_directory());
         if own_entry.is_some_and(|member| member["isLearner"] != true) && self.has_data()? {
-            delete_directory(&previous)?;
+            delete_directory(&self.get_previous_directory())?;
         }
         if let Some(member) = own_entry {
             peers.call_method("cluster/member/remove", &json!({ "ID": member["ID"] }))?;
         }
+        self.retire_data()?;
+        let request = json!({ "peerURLs": [self.get_peer_url()], "isLearner": true });
+        peers.call_method("cluster/member/add", &request)?;
+        let members = list_members(peers)?;
+        info!("joining as a learner");
+        Ok(self.format_listed_members(&members))
+    }
+
+    /// Moves the data to where the promotion deletes it.
+    fn retire_data(&self) -> anyhow::Result<()> {
+        let (directory, previous) = (self.get_etcd_directory(), self.get_previous_directory());
         // If both exist, `directory` is from a learner that never caught up.
         if directory.exists() && !previous.exists() {
             fs::rename(&directory, &previous)
                 .with_context(|| format!("cannot move {}", directory.display()))?;
         }
-        delete_directory(&directory)?;
-        let request = json!({ "peerURLs": [self.get_peer_url()], "isLearner": true });
-        peers.call_method("cluster/member/add", &request)?;
-        let members = list_members(peers)?;
-        info!("joining as a learner");
-        Ok(self.format_members(|url| members.iter().any(|member| member["peerURLs"][0] == url)))
+        delete_directory(&directory)
     }
 
-    fn connect_to_member(&self, address: SocketAddr) -> anyhow::Result<EtcdBackend> {
+    pub(super) fn format_listed_members(&self, members: &[Value]) -> String {
+        self.format_members(|url| members.iter().any(|member| member["peerURLs"][0] == url))
+    }
+
+    pub(super) fn connect_to_member(&self, address: SocketAddr) -> anyhow::Result<EtcdBackend> {
         EtcdBackend::new(&build_client_config(&self.directory, [address].iter()))
     }
 
-    fn find_own_entry<'a>(&self, members: &'a [Value]) -> Option<&'a Value> {
+    pub(super) fn find_own_entry<'a>(&self, members: &'a [Value]) -> Option<&'a Value> {
         members.iter().find(|member| member["peerURLs"][0] == self.get_peer_url())
     }
 
@@ -455,19 +443,19 @@ impl EtcdMember {
 
 /// The result of a TCP connection to a member.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Probe {
+pub(super) enum Probe {
     Listening,
     Stopped,
     Unreachable,
 }
 
 impl Probe {
-    fn is_listening(self) -> bool {
+    pub(super) fn is_listening(self) -> bool {
         self == Self::Listening
     }
 }
 
-fn probe_address(address: SocketAddr) -> Probe {
+pub(super) fn probe_address(address: SocketAddr) -> Probe {
     match TcpStream::connect_timeout(&address, CONNECT_TIMEOUT) {
         Ok(_) => Probe::Listening,
         Err(error) if error.kind() == ErrorKind::ConnectionRefused => Probe::Stopped,

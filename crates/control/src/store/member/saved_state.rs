@@ -22,18 +22,22 @@ use crate::store::{decode_record, encode_record, replace_file, split_record};
 const START_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// What a stopped member's data contains.
+pub(super) struct MemberData {
+    state: MemberState,
+    /// The Raft term.
+    pub(super) term: u64,
+    pub(super) member_id: u64,
+}
+
 impl EtcdMember {
     /// Saves the signed state of the data, unless a state from an earlier start is still unrestored.
     /// A failure does not stop the member, because its data can be damaged or its disk nearly full.
     pub(super) fn save_state(&self) {
-        let (path, directory) =
-            (self.get_saved_state_path(), self.get_data_directory().join("etcd.copy"));
+        let path = self.get_saved_state_path();
         let write_state = || {
-            delete_directory(&directory)?;
             if !path.exists() && self.has_data()? {
-                let result = self.read_copy(&directory);
-                delete_directory(&directory)?;
-                let (state, term) = result?;
+                let MemberData { state, term, .. } = self.read_data()?;
                 let bytes = [encode_record(&state)?, encode_record(&term)?].concat();
                 replace_file(&path, |file| file.write_all(&bytes))?;
             }
@@ -70,8 +74,14 @@ impl EtcdMember {
         }
     }
 
-    /// Returns the signed state, and the Raft term.
-    fn read_copy(&self, directory: &Path) -> anyhow::Result<(MemberState, u64)> {
+    pub(super) fn read_data(&self) -> anyhow::Result<MemberData> {
+        let directory = self.get_data_directory().join("etcd.copy");
+        delete_directory(&directory)?;
+        let result = self.read_copy(&directory);
+        delete_directory(&directory).and(result)
+    }
+
+    fn read_copy(&self, directory: &Path) -> anyhow::Result<MemberData> {
         let mut files = Vec::new();
         for name in ["member/wal", "member/snap"] {
             DirBuilder::new().recursive(true).mode(0o700).create(directory.join(name))?;
@@ -110,9 +120,13 @@ impl EtcdMember {
             let is_late = Instant::now() >= deadline;
             if is_late || directory.join(SOCKET_NAME).exists() {
                 let backend = EtcdBackend::new(&config)?;
-                // The copy has elected itself in the next term.
-                let term = backend.read_raft_term().map(|term| term.saturating_sub(1));
-                match term.and_then(|term| Ok((MemberState::read(backend)?, term))) {
+                let read_fields = || {
+                    // The copy has elected itself in the next term.
+                    let term = backend.read_raft_term()?.saturating_sub(1);
+                    let member_id = backend.read_header_field("member_id")?;
+                    Ok(MemberData { state: MemberState::read(backend)?, term, member_id })
+                };
+                match read_fields() {
                     Err(_) if !is_late => {}
                     result => return result,
                 }
