@@ -108,6 +108,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [connector-cost](connector-cost.md) | the connector's redesigns: merged acknowledgements, coalescing and buffers | partly: [capacity](capacity.md) collects streams for longer |
 | [fast-path](fast-path.md) | three stages under the session; the call stage; prefetching and a lower fixed cost, which failed | |
 | [fast-path-uploads](fast-path-uploads.md) | the receive stage: batches, writes from the packet, confirmation at report time | |
+| [fast-path-downloads](fast-path-downloads.md) | the send stage: timers per subflow, bursts without the scheduler, reads into the send buffer | |
 | [hub-datapath](hub-datapath.md) | the hub's redesigns, its receive ring, and each batching rule | partly: [priority](priority.md) has two rings |
 | [capacity](capacity.md) | capacity on given cores with the kernel counted; direct packets and other savings per call | |
 | [capacity-benchmark](capacity-benchmark.md) | the benchmark with loss, other mixes and several hubs, and its runs of the fast path | |
