@@ -415,6 +415,8 @@ impl Pool {
         };
         self.has_work = true;
         let (connector, worker) = (link.dialer.hub, (link.worker_index, link.worker_count));
+        let (source, is_data) = (received.get_source().remote, matches!(packet, Packet::Data(_)));
+        let is_known_source = is_data && !link.is_relayed && link.addresses.contains(&source);
         let Link { dialer, clock, started_at, receipts, warning_at, .. } = link;
         dialer.handle_packet(now, identity, received, |_, item| {
             let Received::Message(bytes) = item else { return };
@@ -440,6 +442,11 @@ impl Pool {
             }
         })?;
         *warning_at = now + WARNING_DELAY;
+        // A worker that has changed its source port receives on the previous one for only 10 s.
+        let remote = dialer.get_path(0).map(|path| path.get_address().remote);
+        if is_known_source && remote.is_some_and(|it| it != source && it.ip() == source.ip()) {
+            dialer.move_path(now, source);
+        }
         dialer
             .get_path_mut(0)
             .into_iter()
