@@ -25,6 +25,10 @@ use crate::receiver::FeedbackCollector;
 use crate::replay::{ReplayWindow, expand_counter};
 use crate::segmentation::SegmentationMonitor;
 
+/// The peer counts a new gap as unread, and subtracts it from the packets that arrive later. Beyond
+/// this many, those count as part of an outage. Their loss would lower the rate to its minimum, at
+/// which a gap of a few thousand packets takes minutes to subtract.
+const MAX_UNCOUNTED_PACKETS: u64 = 32;
 /// A path counts as carrying real-time traffic for this long after such a packet. A silent call
 /// sends one every 400 ms.
 const REALTIME_HOLD: Duration = Duration::from_secs(2);
@@ -93,6 +97,8 @@ pub struct Path {
     pub(crate) sent_sequence: u64,
     reported_sequence: u64,
     reported_packet_count: u32,
+    /// The reported sequence number at which that count last rose.
+    counted_sequence: u64,
     /// The newest packet whose report can have the losses of the latest outage.
     outage_sequence: u64,
     /// Whether a queued urgent frame needs feedback. Every elastic one does.
@@ -137,6 +143,7 @@ impl Path {
             sent_sequence: 0,
             reported_sequence: 0,
             reported_packet_count: 0,
+            counted_sequence: 0,
             outage_sequence: 0,
             is_eliciting: false,
             can_raise_mtu: kind != TunnelKind::Uplinks,
@@ -482,6 +489,13 @@ impl Path {
         let previous_count =
             std::mem::replace(&mut self.reported_packet_count, feedback.packet_count);
         let received_count = feedback.packet_count.wrapping_sub(previous_count).into();
+        if received_count > 0 {
+            self.counted_sequence = sequence;
+        } else if feedback.large_delays.is_some()
+            && previous_sequence - self.counted_sequence > MAX_UNCOUNTED_PACKETS
+        {
+            self.outage_sequence = self.outage_sequence.max(sequence);
+        }
         if self.segmentation.handle_report(
             now,
             sequence,

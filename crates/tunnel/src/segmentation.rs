@@ -86,7 +86,9 @@ impl SegmentationMonitor {
         window.report_count += u32::from(batched_count > 0);
         window.batched_count += batched_count;
         window.sent_count += sent_count;
-        window.lost_count += lost_count;
+        // A report without received packets shows an earlier gap, which the peer had counted as unread.
+        let is_earlier_loss = test.hold_until.is_some() && received_count == 0;
+        window.lost_count += if is_earlier_loss { batched_count as i64 } else { lost_count };
         let (lost_count, sent_count) = (window.lost_count as f64, window.sent_count as f64);
         if let Some(hold_until) = test.hold_until {
             if now >= hold_until {
@@ -145,6 +147,12 @@ mod tests {
     fn dropped_batches_are_found_once_and_then_rarely_sent() {
         let (single_count, finding_count) = run_path(|_, batched_count| batched_count);
         assert!(single_count > 1180 && finding_count == 1, "{single_count}, {finding_count}");
+    }
+
+    #[test]
+    fn gap_that_is_reported_during_a_hold_causes_no_further_test() {
+        let counts = run_path(|index, count| if (20..50).contains(&index) { 20 } else { count });
+        assert_eq!(counts, run_path(|_, batched_count| batched_count));
     }
 
     #[test]
