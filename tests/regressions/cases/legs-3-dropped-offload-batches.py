@@ -1,17 +1,17 @@
 """Gateways send packets singly through a network that drops segmentation offload's batches.
 
 Trigger: the router between the gateways drops each packet that is longer than the MTU, which a
-virtual link passes whole. A shop uploads and downloads at 50 Mbit/s, which leaves CPU time for
-both directions. CONTROL=1 drops nothing.
+virtual link passes whole. A shop uploads and downloads without a limit. CONTROL=1 drops nothing.
 Expected: from 8 s after the start, each direction has over 20 Mbit/s, and the shop, the hub and
 the connector log the cause.
-Failure: the transfers all but stop, and nothing is logged.
+Failure: single packets saturate the hub's core. The direction that recovers second gets a limit at
+its low rate, which grows slowly while the other direction keeps the core busy.
 """
 
 import time
 from pathlib import Path
 
-from harness.case import IS_CONTROL, RUN_DIRECTORY, report_verdict
+from harness.case import IS_CONTROL, RUN_DIRECTORY, get_option, report_verdict
 from harness.cluster import (
     build_topology,
     drop_packets,
@@ -28,7 +28,7 @@ build_topology(
 launch_cluster()
 if not IS_CONTROL:
     drop_packets("meta l4proto udp meta length > 1500")
-byte_counts = start_transfers(write_interval_s=0.01)
+byte_counts = start_transfers(write_interval_s=get_option("WRITE_INTERVAL_S", 0.0))
 time.sleep(SETTLING_TIME_S)
 byte_counts.clear()
 time.sleep(DURATION_S)
