@@ -91,6 +91,16 @@ Namespaces on one busy machine, development builds, one run each:
 
 The longer keepalive would delay the routes around a frozen connector, so a hub now tells all connectors when one falls silent.
 
+One cell with 40 busy shops (380 Mbit/s), alone and as one of 12 sites with 220 idle shops in the others. Cores, in three alternating runs on eight cores:
+
+| | alone | among 12 hubs and 12 connectors |
+| --- | --- | --- |
+| its hub | 0.35, 0.29, 0.34 | 0.36, 0.40, 0.39 |
+| its connector; in the second column all twelve together | 0.74, 0.63, 0.73 | 0.54, 0.64, 0.63 |
+
+The target of at most 5% more is **not shown** for the hub, which took 3 to 38% more. The runs differ more than that target, and the lab reserves cores only
+for the lone cell. The hub is also the standby of about 20 idle shops only in the second column. This needs an idle machine and equal pinning.
+
 ## What went wrong
 
 - **No return on LTE.** The better site's hub was too slow for calls to the *present* connector, and so counted as impaired, which kept the shop with that
