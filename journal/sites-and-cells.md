@@ -101,6 +101,9 @@ One cell with 40 busy shops (380 Mbit/s), alone and as one of 12 sites with 220 
 The target of at most 5% more is **not shown** for the hub, which took 3 to 38% more. The runs differ more than that target, and the lab reserves cores only
 for the lone cell. The hub is also the standby of about 20 idle shops only in the second column. This needs an idle machine and equal pinning.
 
+In one run of a shortened `nearest-site` with 12 shop processes, all started on their best route. From 4 to 16 s after the site's loss, one shop's route
+was 77 ms too long at some time. That is not traced.
+
 ## What went wrong
 
 - **No return on LTE.** The better site's hub was too slow for calls to the *present* connector, and so counted as impaired, which kept the shop with that
