@@ -4,6 +4,7 @@
 //! one for payments, voice and control, and one for video and bulk. No connection ever changes its
 //! path. Flows have their own offsets above QUIC, so they outlive subflows, paths and hubs.
 
+mod chunk;
 mod congestion;
 mod datagram;
 mod error;

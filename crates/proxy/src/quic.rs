@@ -1,6 +1,5 @@
 //! The QUIC connections (subflows) of a session.
 
-pub(crate) mod chunk;
 pub(crate) mod connection;
 pub(crate) mod direct;
 pub(crate) mod handshake_repeater;

@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use nestgate_wire::{Timestamp, prefetch_value};
 
+use crate::chunk::{ChunkParser, StreamItem};
 use crate::error::ProtocolError;
 use crate::flow::reassembler::Reassembler;
 use crate::flow_descriptor::FlowId;
 use crate::message::{Progress, SubflowReceipt};
-use crate::quic::chunk::{ChunkParser, StreamItem};
 use crate::quic::connection::{
     ConnectionKind, ConnectionSettings, LONG_HEADER_BIT, QuicConnection,
 };

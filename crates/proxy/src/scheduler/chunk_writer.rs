@@ -5,10 +5,10 @@ use std::cell::Cell;
 use bytes::{Buf, Bytes};
 use nestgate_wire::{Timestamp, encode_record};
 
+use crate::chunk::{bound_header_length, encode_chunk_header};
 use crate::flow::table::FlowTable;
 use crate::flow_descriptor::FlowId;
 use crate::message::DatagramHeader;
-use crate::quic::chunk::{bound_header_length, encode_chunk_header};
 use crate::quic::subflow::{SentChunk, Subflow};
 use crate::quic::subflow_set::reinject;
 

@@ -6,11 +6,11 @@ use bytes::{Bytes, BytesMut};
 use nestgate_wire::{Class, ResetReason, Timestamp, encode_record, prefetch_value, split_record};
 
 use super::{DirectInput, Session};
+use crate::chunk::StreamItem;
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow_descriptor::FlowId;
 use crate::message::DatagramHeader;
-use crate::quic::chunk::StreamItem;
 use crate::quic::direct::is_direct_packet;
 use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::SubflowIndex;

@@ -9,12 +9,12 @@ use nestgate_wire::{Class, Timestamp};
 
 use super::coalescing::UnansweredWrites;
 use super::{Flow, FlowTable};
+use crate::chunk::split_chunk;
 use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow::readable::MAX_STREAM_SLICES;
 use crate::flow::stream::{Delivery, Stream};
 use crate::flow_descriptor::FlowId;
-use crate::quic::chunk::split_chunk;
 
 /// A received stream is one-way once it has ended this many large packets without a byte from the
 /// local application. A request or a response of a few packets thus never waits.

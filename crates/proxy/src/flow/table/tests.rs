@@ -666,7 +666,7 @@ fn receive_packet(table: &mut FlowTable, lengths: &[(FlowId, usize)]) -> Vec<(Fl
     let mut packet = Vec::new();
     for &(id, length) in lengths {
         let offset = table.flows[&id].stream.get_received_offset();
-        crate::quic::chunk::encode_chunk_header(id, offset, length, &mut packet);
+        crate::chunk::encode_chunk_header(id, offset, length, &mut packet);
         packet.resize(packet.len() + length, 7);
     }
     table.receive_chunks(table.advanced_at, packet.into()).unwrap();
