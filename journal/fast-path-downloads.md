@@ -50,6 +50,7 @@ part of any gain. The counts are clearer. Per shop and second, with batch times 
 | packets sealed; reads | | 28; 28 |
 
 In overload, with 170 shops of the downloads mix on one core, 51% of the payload arrived instead of 22% (one run each).
+With 240 shops it was 17% instead of 7%. Both builds then break invariant 2, with about 2,900 flow directions late after 6 s of drain and no byte lost.
 A single flow is unchanged: 2.7, 2.9 and 2.1 Gbit/s before, and 2.6, 2.2 and 3.2 after. Its shop had 27 to 28 MB before, and 27 to 29 after.
 
 ## Each change by itself
