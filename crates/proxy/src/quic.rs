@@ -6,6 +6,7 @@ pub(crate) mod handshake_repeater;
 pub(crate) mod recovery;
 pub(crate) mod segment;
 pub(crate) mod segmented_packet;
+pub(crate) mod send_timers;
 pub(crate) mod subflow;
 pub(crate) mod subflow_set;
 pub(crate) mod tls;

@@ -13,7 +13,6 @@ mod routed;
 mod session_limiter;
 mod starvation;
 mod test_load;
-mod timers;
 
 use std::time::Duration;
 
@@ -27,7 +26,6 @@ pub(crate) use self::copies::{Copies, DirectControl, HubMessage};
 use self::elastic::{ClassShares, OverheadFilter};
 pub(crate) use self::session_limiter::SessionLimiter;
 use self::starvation::StarvationGuard;
-pub(crate) use self::timers::SendTimers;
 use crate::congestion::controller::PathController;
 use crate::congestion::pacer::Pacer;
 use crate::datagram::DatagramSender;

@@ -13,9 +13,9 @@ use crate::message::{Report, SubflowReceipt};
 use crate::quic::connection::{ConnectionKind, ConnectionSettings};
 use crate::quic::segment::SEGMENT_MARKER;
 use crate::quic::segmented_packet::SegmentedPacket;
+use crate::quic::send_timers::SendTimers;
 use crate::quic::subflow::{LONG_RTT, SentChunk, StallStart, Subflow, SubflowSettings};
 use crate::quic::tls::Credentials;
-use crate::scheduler::SendTimers;
 use crate::side::Side;
 
 /// The classes that have a subflow on each path. Voice and control use that of payments (the

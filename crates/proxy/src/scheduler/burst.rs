@@ -4,9 +4,10 @@
 use nestgate_wire::frame::RELAY_OVERHEAD;
 use nestgate_wire::{Class, MAX_PATHS, Timestamp};
 
-use super::{Content, PathSender, SendTimers, emit_payload};
+use super::{Content, PathSender, emit_payload};
 use crate::packet::InnerPacket;
 use crate::quic::segmented_packet::SegmentedPacket;
+use crate::quic::send_timers::SendTimers;
 use crate::quic::subflow_set::{SubflowIndex, SubflowSet};
 
 /// Sends the bursts that are due. Returns `false` if a path needs the scheduler for its next one.

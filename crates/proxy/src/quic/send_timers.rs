@@ -9,13 +9,13 @@ use crate::quic::subflow_set::{SUBFLOW_COUNT, SubflowIndex};
 #[repr(C, align(64))]
 pub(crate) struct SendTimers {
     /// Until when each subflow has nothing to send by itself.
-    pub(super) subflows: [Timestamp; SUBFLOW_COUNT],
+    pub(crate) subflows: [Timestamp; SUBFLOW_COUNT],
     /// When the pacer of each path lets its backlog of video and bulk continue.
-    pub(super) bursts: [Timestamp; MAX_PATHS],
+    pub(crate) bursts: [Timestamp; MAX_PATHS],
     /// Per path, whether that backlog is a sealed packet, with nothing to send between its segments.
-    pub(super) has_only_segments: [bool; MAX_PATHS],
+    pub(crate) has_only_segments: [bool; MAX_PATHS],
     /// The first timer that belongs to no subflow: that of copies, or of coalesced writes.
-    pub(super) session: Timestamp,
+    pub(crate) session: Timestamp,
 }
 
 impl Default for SendTimers {
