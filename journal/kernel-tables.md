@@ -39,7 +39,12 @@ request from a new address one for at least 5 s. So a rate bounds their number: 
 1/64 of it per second for each source, and twice that for each interface. Known next hops cost no token. In `tables-3`,
 12,000 addresses created 11,999 entries in each of three ways, and now 4,115 to 4,170 (the burst is capped at 4,096).
 
-## A mistake
+## Two mistakes
+
+Only forwarded packets kept a next hop known, and the answers of a proxied connection are not forwarded. With the rates of
+the default `gc_thresh3`, a server that polled 200 tills every 5.5 s reached 115 to 123 of them without a retransmission. The
+gateway's FIN now keeps the next hop known for 60 s, and it reaches all 200 (`tables-4`). The SYN-ACK would be the earlier
+evidence, but a connector would need one more hook for every packet.
 
 The first set of next hops kept an element for 5 s, and refreshed it with 60 s. `nft` then cannot load its own listing, with
 either value as the set's default, so a saved firewall failed as a whole (`rules-2`). There are two sets now. For the same reason the
@@ -48,6 +53,9 @@ sets have interface names, and no indexes: a listing names those, and an interfa
 ## What remains
 
 - A stopped gateway has no limits.
+- With the default `gc_thresh3`, routed UDP from one source to devices that never answer is limited to 16 of them a second,
+  and each counts again after 5 s: 90 of 200 datagrams arrived in rounds of 5.5 s.
+- While the policy has segments, the source check drops what arrives on keepalived's `use_vmac` interface, as in 0.2.1.
 - Fragment reassembly has no share, and is only reported. A rule cannot tell a fragment that will never be completed from
   one of a video frame.
 - The host's own answers to forged on-link addresses, and real-time datagrams, create neighbor entries without a limit.

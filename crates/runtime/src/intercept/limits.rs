@@ -117,10 +117,11 @@ fn build_conntrack_items(capacity: u64) -> Vec<String> {
 }
 
 /// Drops the packets of a source that makes the host resolve too many addresses, as a scan does. A
-/// next hop that sends packets itself stays known for longer.
+/// next hop that sends packets itself, or has had a proxied connection, stays known for longer.
 fn build_next_hop_items(rate: Rate) -> Vec<String> {
     let (mut items, mut forward) = (Vec::new(), Vec::new());
     let (mut known, mut additions) = (Vec::new(), Vec::new());
+    let mut proxied = vec!["tcp flags & (syn | ack) == syn goto resolution".to_owned()];
     for Family { header, address_type, .. } in &FAMILIES {
         let [recent, active] = ["recent", "active"].map(|it| format!("{it}_hops_{header}"));
         for (set, timeout) in [(&recent, SHORT_TIMEOUT), (&active, "60s")] {
@@ -129,14 +130,18 @@ fn build_next_hop_items(rate: Rate) -> Vec<String> {
             known.push(format!("rt {header} nexthop @{set} accept"));
         }
         additions.push(format!("add @{recent} {{ rt {header} nexthop }}"));
+        // A proxied connection's packets are not forwarded. Only a completed handshake leads to a FIN.
+        proxied.push(format!("tcp flags & fin == fin update @{active} {{ rt {header} nexthop }}"));
     }
     let limits = rate.build_source_rules("resolvers", "drop", &mut items);
-    let selection = "meta oiftype ether goto resolution";
-    forward.push(selection.to_owned());
+    forward.push("meta oiftype ether goto resolution".to_owned());
     // The gateway's proxied connections have the address of their opener.
-    let output = format!("tcp flags & (syn | ack) == syn fib saddr type != local {selection}");
+    let output =
+        "tcp flags & (syn | fin) != 0 fib saddr type != local meta oiftype ether goto proxied"
+            .to_owned();
     items.extend([
         build_chain("resolution", None, &[known, limits, additions].concat()),
+        build_chain("proxied", None, &proxied),
         build_chain("forward", Some("filter hook forward priority filter + 10"), &forward),
         build_chain("output", Some("filter hook output priority filter + 10"), &[output]),
     ]);
