@@ -50,6 +50,11 @@ def list_successors():
     return re.findall(r"a new process has taken over process_id=(\d+)", log)
 
 
+def wait_for_successor(previous_count):
+    elapsed = wait_until(lambda: list_successors()[previous_count:], 15)
+    assert elapsed is not None, "set-up failed: no handover"
+
+
 def run_new_program():
     assert upgrade_shop(NEW_BINARY).wait() == 0, "set-up failed: no upgrade"
     has_limits = wait_until(lambda: IS_CONTROL or "limits_nestgate" in str(list_objects()), 40)
@@ -90,14 +95,16 @@ check_return("`nestgate upgrade`")
 
 run_new_program()
 install_program(LATEST_RELEASE_BINARY)
+successor_count = len(list_successors())
 start_process("shop", PROGRAM, "shop", "--config", SHOP_CONFIG, "--take-over")
+wait_for_successor(successor_count)
 check_return("`--take-over`")
 
 # Without its hub, the new process cannot finish the upgrade before it is killed.
 run_shell("net", "ip route add blackhole 198.51.100.2/32")
 successor_count = len(list_successors())
 upgrade = upgrade_shop(NEW_BINARY)
-assert wait_until(lambda: list_successors()[successor_count:], 15) is not None, "set-up failed"
+wait_for_successor(successor_count)
 wait_until(lambda: IS_CONTROL or "chain gateway {" in list_objects(), 5)
 os.kill(int(list_successors()[-1]), signal.SIGKILL)
 run_shell("net", "ip route del blackhole 198.51.100.2/32")
