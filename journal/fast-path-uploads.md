@@ -66,6 +66,34 @@ The second figure without loss and the matching one with loss are means of ratio
 Two versions had bugs. The report that waited for its confirmations forgot the path of a clock sample. And the first staged version let
 a frame that was joined from fragments overtake the others, which the differential test found.
 
+## Whole runs against 0.2.1
+
+Commit `2d5c1422` had the other stages too, and no link-time optimization. Each cell is one run, so only large differences count.
+
+| load | 0.2.1 | `2d5c1422` |
+| --- | --- | --- |
+| 140 shops that only upload: connector millicores a shop; loopback packets per shop and second | 4.9; 125 | 4.7; 108 |
+| the same with 0.1% loss | 5.1; 186, with 0.84 Gbit/s | 4.9; 116, with 0.91 Gbit/s |
+| one flow, Gbit/s: median and range of seven alternating runs on four busy cores | 3.2 (3.1 to 4.3) | 3.2 (1.6 to 3.8) |
+
+These gains are far below the sum of the rows above. The connector was at 0.7 cores, and a worker that becomes cheaper batches less. That is the
+likely cause, and was not isolated. **The aim of two thirds of 0.2.1's time for uploads is not shown.**
+
+### Overload
+
+A capacity run of two connectors had not drained within 14 s. Here, hub and connector shared one core, with the whole mix of `hub-share`.
+Cells are the payload delivered, and the time from the end of the traffic to the end of the run.
+
+| shops | 0.2.1 | `2d5c1422` |
+| --- | --- | --- |
+| 90 | 104%, 4 s | 98%, 4 s |
+| 105 | 62%, 6 s | 80%, 4 s |
+| 120 | 28%, 8 s | 45%, 8 s |
+| 150 | 7%, 9 s, 1,049 streams with late bytes | 20%, 7 s, 67 such streams |
+
+Neither build lost a byte, and the long drain did not appear. Both deliver less in all as the overload grows. Simulated with 35 shops and a connector
+of speed 0.1, 0.25 and 0.4, 0.2.1 carried 24, 259 and 336 Mbit/s, and this build 24, 250 and 336.
+
 ## What is left
 
 With 140 such shops and changes 1 to 4, uploads took about 2,500 µc:
