@@ -32,5 +32,5 @@ host and a shop that its disk lacks, with X a store member or a server that the 
 
 So the host needs the fact from elsewhere, and uses every source that it has: `prefixes`, the disk, the kernel's routes of an
 earlier process, the packet's LAN source address, and that no private address is on the internet. What remains is stated in
-docs/promises.md. `guard-20` expected both halves for one unknown address, so no program could pass it. It now checks that
+docs/promises.md. `guard-20` expects both halves for one unknown address, so it stays an expected failure. `guard-22` checks that
 either source of knowledge guards a public service while the host keeps the internet.

@@ -38,7 +38,8 @@ def upgrade_shop(path):
 
 def list_objects(has_empty_chains=True):
     """The names of the tables and the chains, and the routing rules."""
-    ruleset = run_shell("shop", "nft --terse list ruleset")
+    # nft can abort if a gateway replaces a table during the listing.
+    ruleset = run_shell("shop", " || ".join(["nft --terse list ruleset"] * 3))
     if not has_empty_chains:
         ruleset = re.sub(r"chain \w+ \{\s*(type .*\s*)?\}", "", ruleset)
     names = re.findall(r"(?:table|chain) .* \{", ruleset)

@@ -6,7 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness.case import RUN_DIRECTORY
+from harness.case import RUN_DIRECTORY, wait_until
 from harness.cluster import CONNECTOR_NUMBERS, get_status, run_operator_command
 from harness.nodes import run_shell
 
@@ -56,7 +56,12 @@ def find_carrying_connector(shop, exchange_bytes):
         sessions = get_status(f"shop-{shop}")["workers"][0]["sessions"]
         return {session["peer"]: session["delivered_bytes"] for session in sessions}
 
+    def list_carriers():
+        return [name for name, count in read_counters().items() if count > before.get(name, 0)]
+
     before = read_counters()
     exchange_bytes()
-    names = [name for name, count in read_counters().items() if count > before.get(name, 0)]
+    # Bulk counts as delivered only at the session's next report.
+    wait_until(list_carriers, 2)
+    names = list_carriers()
     return int(names[0].split("-")[1]) if len(names) == 1 else None
