@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from harness.case import IS_CONTROL, RUN_DIRECTORY, report_verdict
-from harness.cluster import build_topology, get_status, launch_cluster
+from harness.cluster import build_topology, find_busiest_connector, launch_cluster
 from harness.nodes import run_shell
 from harness.single_shop import SERVER_ADDRESS
 from harness.sockets import open_socket, start_socket_thread
@@ -35,8 +35,7 @@ def echo_datagrams(server):
 
 
 def get_connector(shop):
-    sessions = get_status(f"shop-{shop}")["workers"][0]["sessions"]
-    return max(sessions, key=lambda session: session["delivered_bytes"])["peer"]
+    return f"connector-{find_busiest_connector(f'shop-{shop}')}"
 
 
 def count_call_answers(shop):

@@ -13,9 +13,9 @@ import time
 from harness.case import IS_CONTROL, report_verdict, sleep_until
 from harness.cluster import (
     build_topology,
+    find_busiest_connector,
     get_active_hub,
     get_lan_address,
-    get_status,
     launch_cluster,
     route_to_connectors,
 )
@@ -44,8 +44,7 @@ build_topology(
 if not IS_CONTROL:
     drop_packets("net", "forward", "ip saddr 172.21.0.0/16 ip daddr 172.21.0.0/16")
 launch_cluster()
-sessions = get_status("shop-1")["workers"][0]["sessions"]
-owner = int(max(sessions, key=lambda session: session["delivered_bytes"])["peer"][-1])
+owner = find_busiest_connector("shop-1")
 route_to_connectors([3 - owner])
 
 started_at = time.time() + 0.5

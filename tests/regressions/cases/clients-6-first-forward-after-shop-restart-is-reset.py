@@ -22,8 +22,8 @@ from harness.case import (
 )
 from harness.cluster import (
     build_topology,
+    find_busiest_connector,
     get_lan_address,
-    get_status,
     launch_cluster,
     launch_gateway,
     run_operator_command,
@@ -57,8 +57,7 @@ for number in 1, 2:
         file.write(FORWARD)
 start_echo_server("lan-1", DEVICE)
 launch_cluster()
-sessions = get_status("shop-1")["workers"][0]["sessions"]
-preferred = int(max(sessions, key=lambda session: session["delivered_bytes"])["peer"][-1])
+preferred = find_busiest_connector("shop-1")
 connector = preferred if IS_CONTROL else 3 - preferred
 assert send_request(connector) == "answered", "set-up failed: the forward does not work"
 time.sleep(1)

@@ -20,7 +20,7 @@ from pathlib import Path
 from harness.case import IS_CONTROL, RUN_DIRECTORY, get_error_name, report_verdict
 from harness.cluster import (
     build_topology,
-    get_status,
+    find_busiest_connector,
     launch_cluster,
     route_to_connectors,
     run_operator_command,
@@ -65,8 +65,7 @@ def replace_key(connector):
 build_topology(shop_count=1, hub_count=2, connector_count=2, has_etcd=False, has_lte=False)
 launch_cluster()
 start_echo_server("app", PAYMENT_ENDPOINT)
-sessions = get_status("shop-1")["workers"][0]["sessions"]
-preferred = int(max(sessions, key=lambda session: session["delivered_bytes"])["peer"][-1])
+preferred = find_busiest_connector("shop-1")
 replaced = 3 - preferred if IS_CONTROL else preferred
 route_to_connectors([3 - replaced])
 sender = start_thread(open_connections)

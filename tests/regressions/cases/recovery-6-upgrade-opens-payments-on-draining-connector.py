@@ -18,7 +18,7 @@ from pathlib import Path
 from harness.case import IS_CONTROL, RUN_DIRECTORY, get_error_name, get_option, report_verdict
 from harness.cluster import (
     build_topology,
-    get_status,
+    find_busiest_connector,
     launch_cluster,
     route_to_connectors,
     run_operator_command,
@@ -68,8 +68,7 @@ if USES_EARLY_ACCEPT:
     assert run_operator_command("policy push policy.toml")[0] == 0
 launch_cluster()
 start_echo_server("app", PAYMENT_ENDPOINT)
-sessions = get_status("shop-1")["workers"][0]["sessions"]
-preferred = int(max(sessions, key=lambda session: session["delivered_bytes"])["peer"][-1])
+preferred = find_busiest_connector("shop-1")
 drained = 3 - preferred if IS_CONTROL else preferred
 route_to_connectors([3 - drained])
 open_stream("lan-1", "app", (SERVER_ADDRESS, 25000))

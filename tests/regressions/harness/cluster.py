@@ -292,6 +292,19 @@ def get_status(name):
         return {"workers": [{"tunnels": []}]}
 
 
+def find_busiest_connector(shop):
+    """Returns the number of the connector whose session has delivered the most bytes to `shop`."""
+
+    def find_session():
+        sessions = get_status(shop)["workers"][0]["sessions"]
+        return max(sessions, key=lambda session: session["delivered_bytes"])
+
+    # Bulk counts as delivered only at the session's next report.
+    elapsed_s = wait_until(lambda: find_session()["delivered_bytes"], 5)
+    assert elapsed_s is not None, f"set-up failed: {shop} has received no bytes"
+    return int(find_session()["peer"].split("-")[1])
+
+
 def get_active_hub(name):
     tunnels = get_status(name)["workers"][0]["tunnels"]
     return next((tunnel["peer"] for tunnel in tunnels if tunnel["active"]), None)
