@@ -48,3 +48,31 @@ One run per load. "No end" means that the drain had not ended after 14 s, when t
 | voice, 20 calls a shop | **90**: 100, 9, 4.9 + 15.5 + 3.9; 120: 61, 170\*, with invariant 5 violated | 120: 78, 92\*; 180: 2\*; both with invariant 5 violated |
 
 With two connectors, they took 1.7 to 2.0 cores in every run that failed. Beyond the capacity, both builds deliver less than at it.
+
+## The fast path, `1b49010b`
+
+Three alternating series in steps of 30 shops, on another such guest. Each series began at the last load of the one before.
+
+| mix, series | 0.2.1 | `1b49010b` |
+| --- | --- | --- |
+| fleet, 1 | with 4 to 5 cores of steal: **210**: 105, 36\*; 240: 88, 34\* | **270**: 119, 21, 3.0 + 7.2 + 2.0; 300: 95, 20 |
+| fleet, 2 | **210**: 106, 15; **240**: 102, 14, 3.3 + 7.5 + 2.2; 270: 98, 14 | **270**: 101, 13, 2.9 + 5.5 + 2.2; 300: no end |
+| fleet, 3 | **240**: 109, 14, 3.1 + 7.9 + 2.5; 270: 93, 16 | **240**: 108, 14, 3.3 + 7.0 + 2.5; 270: 95, 15; 300: 98.6, 17 |
+| 0.1% loss, 1 | **210**: 99.5, 15; **240**: 108, 14, 3.1 + 8.0 + 2.3; 270: 90, 14 | **270**: 106, 19; **300**: 99.3, 17, 2.7 + 6.2 + 2.0; 330: 87, 17 |
+| 0.1% loss, 2 | **210**: 106, 12, 3.4 + 8.3 + 2.4; 240: 93, 16; 270: 85, 15 | **270**: 101, 16, 3.0 + 6.6 + 2.0; 300: 89, 16; 330: 87, 21 |
+| 0.1% loss, 3 | **210**: 107, 13, 3.4 + 8.8 + 2.5; 240: 88, 15 | **270**: 102, 18, 3.0 + 7.3 + 2.2; 300: 80, 18 |
+| downloads | **180**: 100, 17; **210**: 100, 15, 3.3 + 7.2 + 1.4 | **240**: 119, 14, 3.1 + 6.8 + 1.2; 280: 95, 22 |
+| uneven | 290: 97, 15, 2.5 + 6.3 + 1.8 | 360: 90, 26, 2.1 + 5.0 + 1.6 |
+| fleet, three hubs on one core | **180**: 101, 13, 5.2 + 8.6 + 4.0 | not run |
+| fleet, 3 hubs, 6 connectors and 2 cores for interrupts | not run | 600: 102, 36\*, 4.3 + 9.2 + 2.6, with invariant 2 violated |
+
+**Twice the shops is missed:** the medians rose by 13% without loss and by 29% with it, where voice is also 2 to 6 ms later. Both connectors are full at the limit.
+
+## Open
+
+- The lab offered 600 shops on 21 cores, but was 5.5 ms late and dropped 10,663 packets. It has 28 in the default layout. A valid run of twice 0.2.1's load is not shown.
+- That run violated invariant 2, as did one overloaded run of each build above. Whether the bytes were lost or only later than 6 s was not recorded.
+- Seven overloaded runs of the fast path, and none of 0.2.1, did not end their drain. Not traced. 0.2.1 ran at lower loads, so this may be no regression.
+- Many runs delivered over 100%, so the start of traffic takes longer than the warm-up of 7 s. With windows of 4 s, a series is uncertain by a step. Use the defaults or longer.
+- The harness dropped over 100,000 packets in each overloaded run of `voice`. Not traced.
+- The peers have not run with this benchmark.
