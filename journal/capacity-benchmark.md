@@ -71,8 +71,9 @@ Three alternating series in steps of 30 shops, on another such guest. Each serie
 ## Open
 
 - The lab offered 600 shops on 21 cores, but was 5.5 ms late and dropped 10,663 packets. It has 28 in the default layout. A valid run of twice 0.2.1's load is not shown.
-- That run violated invariant 2, as did one overloaded run of each build above. Whether the bytes were lost or only later than 6 s was not recorded.
+- That run violated invariant 2, as did overloaded runs of both builds. Whether the bytes were lost or only later than 6 s was not recorded.
 - Seven overloaded runs of the fast path, and none of 0.2.1, did not end their drain. Not traced. 0.2.1 ran at lower loads, so this may be no regression.
 - Many runs delivered over 100%, so the start of traffic takes longer than the warm-up of 7 s. With windows of 4 s, a series is uncertain by a step. Use the defaults or longer.
-- The harness dropped over 100,000 packets in each overloaded run of `voice`. Not traced.
+- The lab may be what limits `voice`: it dropped over 100,000 packets in each run that failed. With 1,100 calls on five cores, the one generator beside the connector was 139 ms late at p99.
+  `assign_hosts` counts flows and not datagrams, so give calls more generators before trusting a limit of that mix.
 - The peers have not run with this benchmark.
