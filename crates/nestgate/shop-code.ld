@@ -417,6 +417,7 @@ SECTIONS { .text.shop : {
 )
 *-static.o(
   .text._mi_arena_reserve
+  .text._mi_arenas_collect
   .text._mi_arenas_free
   .text._mi_arenas_page_free_prim
   .text._mi_arenas_page_try_find_abandoned
@@ -425,6 +426,7 @@ SECTIONS { .text.shop : {
   .text._mi_atomic_once_release
   .text._mi_auto_process_init
   .text._mi_bitmap_forall_setc_ranges
+  .text._mi_deferred_free
   .text._mi_fork_child_try_collect
   .text._mi_heap_ensure_arena_pages
   .text._mi_heap_init
@@ -475,6 +477,7 @@ SECTIONS { .text.shop : {
   .text.chacha_block
   .text.mi_any_heap_contains
   .text.mi_arena_alloc_claimed
+  .text.mi_arena_purge.isra.0
   .text.mi_arena_try_alloc_at
   .text.mi_arena_try_alloc_visit
   .text.mi_arena_try_purge_visitor
@@ -496,6 +499,7 @@ SECTIONS { .text.shop : {
   .text.mi_bchunkmap_try_clear
   .text.mi_bchunks_unsafe_setN
   .text.mi_bin
+  .text.mi_bitmap_clearN
   .text.mi_bitmap_is_xsetN
   .text.mi_bitmap_popcountN
   .text.mi_bitmap_setN
@@ -516,6 +520,8 @@ SECTIONS { .text.shop : {
   .text.mi_option_set
   .text.mi_option_state
   .text.mi_options_init_from_environ
+  .text.mi_os_decommit_ex
+  .text.mi_os_page_align_areax
   .text.mi_os_prim_alloc_at.constprop.0
   .text.mi_out_num
   .text.mi_page_free_direct
@@ -535,8 +541,10 @@ SECTIONS { .text.shop : {
   .text.mi_stats_add_clear
   .text.mi_strn_parse
   .text.mi_subproc_init.isra.0
+  .text.mi_theap_collect_ex
   .text.mi_theap_of_page
   .text.mi_theap_page_update_stats
+  .text.mi_theap_queue_first_update
   .text.mi_thread_init
   .text.mi_wmalloc_small
   .text.mi_wzalloc_small
@@ -578,6 +586,7 @@ SECTIONS { .text.shop : {
   .text.unlikely._RINvNvMs2_NtCslNYArtu3iFV_5alloc7raw_vecINtB8_11RawVecInnerpE7reserve21do_reserve_and_handleNtNtBa_5alloc6GlobalECs4X4t9plMPHF_9addr2line
 )
 *.alloc.*(
+  .text._RNvMNtCslNYArtu3iFV_5alloc6stringNtB2_6String11try_reserve
   .text._RNvMNtCslNYArtu3iFV_5alloc6stringNtB2_6String15from_utf8_lossy
   .text._RNvMNtCslNYArtu3iFV_5alloc6stringNtB2_6String17try_reserve_exact
   .text._RNvMs_NtNtCslNYArtu3iFV_5alloc3ffi5c_strNtB4_7CString11into_string
@@ -637,6 +646,9 @@ SECTIONS { .text.shop : {
   .text._ZN5bytes5bytes11shared_drop17h*
   .text._ZN5bytes5bytes11static_drop17h*
   .text._ZN5bytes5bytes12shared_clone17h*
+  .text._ZN5bytes5bytes13shared_to_vec17h*
+  .text._ZN5bytes5bytes13static_to_vec17h*
+  .text._ZN5bytes5bytes18shared_to_vec_impl17h*
   .text._ZN5bytes5bytes20promotable_even_drop17h*
   .text._ZN5bytes5bytes21promotable_even_clone17h*
   .text._ZN5bytes5bytes5Bytes15copy_from_slice17h*
@@ -644,6 +656,7 @@ SECTIONS { .text.shop : {
   .text._ZN5bytes5bytes5Bytes9slice_ref17h*
   .text._ZN5bytes9bytes_mut13shared_v_drop17h*
   .text._ZN5bytes9bytes_mut14shared_v_clone17h*
+  .text._ZN5bytes9bytes_mut8BytesMut13reserve_inner17h*
   .text._ZN5bytes9bytes_mut8BytesMut17advance_unchecked17h*
   .text._ZN5bytes9bytes_mut8BytesMut8split_to17h*
   .text._ZN5bytes9bytes_mut8BytesMut9split_off17h*
@@ -770,7 +783,6 @@ SECTIONS { .text.shop : {
   .text.round
 )
 *.core.*(
-  .text._RINvNtNtCsgEmfK2I1SDS_4core3fmt5float32float_to_decimal_common_shortestdEB6_*
   .text._RNCINvMNtNtCsgEmfK2I1SDS_4core3net6parserNtB5_6Parser11read_numbertE0B9_*
   .text._RNvMNtNtCsgEmfK2I1SDS_4core3net6parserNtB2_6Parser14read_ipv4_addr*
   .text._RNvMs2_NtNtCsgEmfK2I1SDS_4core3fmt8buildersNtB5_10DebugTuple5field
@@ -779,19 +791,17 @@ SECTIONS { .text.shop : {
   .text._RNvMs3_NtNtCsgEmfK2I1SDS_4core3ffi5c_strNtB5_4CStr20from_bytes_until_nul
   .text._RNvMs9_NtNtCsgEmfK2I1SDS_4core3net6parserNtNtB7_11socket_addr10SocketAddr11parse_ascii
   .text._RNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB5_9Formatter12pad_integral
-  .text._RNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB5_9Formatter19pad_formatted_parts
-  .text._RNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB5_9Formatter21write_formatted_parts
   .text._RNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB5_9Formatter25debug_tuple_field1_finish
   .text._RNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB5_9Formatter3pad
   .text._RNvMsa_NtNtNtCsgEmfK2I1SDS_4core3fmt3num3impm4__fmt
   .text._RNvMsf_NtNtNtCsgEmfK2I1SDS_4core3fmt3num3impy4__fmt
   .text._RNvMsu_NtNtCsgEmfK2I1SDS_4core3str7patternNtB5_11StrSearcher3new
   .text._RNvNtCsgEmfK2I1SDS_4core3fmt5write
-  .text._RNvNtNtCsgEmfK2I1SDS_4core3num7flt2dec17digits_to_dec_str
   .text._RNvNtNtCsgEmfK2I1SDS_4core3str8converts9from_utf8
   .text._RNvNtNtCsgEmfK2I1SDS_4core5slice6memchr14memchr_aligned
+  .text._RNvNtNtCsgEmfK2I1SDS_4core5slice6memchr7memrchr
   .text._RNvNtNtNtCsgEmfK2I1SDS_4core7unicode12unicode_data11conversions8to_lower
-  .text._RNvNtNtNtNtCsgEmfK2I1SDS_4core3num7flt2dec8strategy5grisu19format_shortest_opt
+  .text._RNvNtNtNtCsgEmfK2I1SDS_4core7unicode12unicode_data11conversions8to_upper
   .text._RNvNvMsa_NtCsgEmfK2I1SDS_4core3fmtNtB7_9Formatter12pad_integral12write_prefix
   .text._RNvXNtNtNtCsgEmfK2I1SDS_4core3fmt3num3imphNtB6_7Display3fmt
   .text._RNvXs1i_NtCsgEmfK2I1SDS_4core3fmtRNtNtNtB8_3net7ip_addr8Ipv4AddrNtB6_7Display3fmtB8_*
@@ -800,7 +810,6 @@ SECTIONS { .text.shop : {
   .text._RNvXs2_NtNtCsgEmfK2I1SDS_4core3str5lossyNtB5_10Utf8ChunksNtNtNtNtB9_4iter6traits8iterator8Iterator4next
   .text._RNvXs3_NtNtNtCsgEmfK2I1SDS_4core3fmt3num3imptNtB9_7Display3fmt
   .text._RNvXs4_NtNtCsgEmfK2I1SDS_4core3net11socket_addrNtB5_10SocketAddrNtNtB9_3fmt7Display3fmt
-  .text._RNvXs6_NtNtCsgEmfK2I1SDS_4core3fmt5floatdNtB7_5Debug3fmt
   .text._RNvXs6_NtNtCsgEmfK2I1SDS_4core3net11socket_addrNtB5_12SocketAddrV4NtNtB9_3fmt7Display3fmt
   .text._RNvXs6_NtNtCsgEmfK2I1SDS_4core3net7ip_addrNtB5_8Ipv4AddrNtNtB9_3fmt7Display3fmt
   .text._RNvXs7_NtCsgEmfK2I1SDS_4core3fmtNtB5_9ArgumentsNtB5_5Debug3fmt
@@ -860,10 +869,13 @@ SECTIONS { .text.shop : {
   .text._ZN5ipnet5ipnet7Ipv4Net9aggregate17h*
   .text._ZN5ipnet5ipnet7Ipv6Net9aggregate17h*
   .text._ZN5ipnet6parser6Parser13read_ipv4_net17h*
+  .text._ZN5ipnet6parser6Parser13read_ipv6_net17h*
   .text._ZN5ipnet6parser6Parser14read_ipv4_addr17h*
+  .text._ZN5ipnet6parser6Parser19read_ipv6_addr_impl11read_groups17h*
   .text._ZN5ipnet6parser76_$LT$impl$u20$core..str..traits..FromStr$u20$for$u20$ipnet..ipnet..IpNet$GT$8from_str17h*
   .text._ZN82_$LT$ipnet..ipnet..IpSubnets$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN84_$LT$ipnet..ipnet..Ipv4Subnets$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN84_$LT$ipnet..ipnet..Ipv6Subnets$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN93_$LT$ipnet..ipnet..IpNet$u20$as$u20$ipnet..ipnet..Contains$LT$$RF$ipnet..ipnet..IpNet$GT$$GT$8contains17h*
   .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
@@ -876,13 +888,6 @@ SECTIONS { .text.shop : {
 )
 *.log.*(
   .text._ZN3log16set_boxed_logger17h*
-)
-*.memchr.*(
-  .text._ZN6memchr4arch6x86_644avx26memchr3One9rfind_raw17h*
-  .text._ZN6memchr4arch6x86_646memchr11memrchr_raw6detect17h*
-  .text._ZN6memchr4arch6x86_646memchr11memrchr_raw9find_avx217h*
-  .text._ZN6memchr4arch6x86_646memchr9count_raw6detect17h*
-  .text._ZN6memchr4arch6x86_646memchr9count_raw9find_avx217h*
 )
 *.mio.*(
   .text._ZN3mio3sys4unix5waker5Waker4wake17h*
@@ -906,6 +911,7 @@ SECTIONS { .text.shop : {
   .text._ZN103_$LT$nestgate_runtime..edge..EdgeSockets$u20$as$u20$nestgate_runtime..worker..Applications$LT$G$GT$$GT$12poll_timeout17h*
   .text._ZN103_$LT$nestgate_runtime..edge..EdgeSockets$u20$as$u20$nestgate_runtime..worker..Applications$LT$G$GT$$GT$13serve_sockets17h*
   .text._ZN103_$LT$nestgate_runtime..edge..EdgeSockets$u20$as$u20$nestgate_runtime..worker..Applications$LT$G$GT$$GT$9set_ready17h*
+  .text._ZN103_$LT$nestgate_runtime..event_source..Source$u20$as$u20$core..convert..From$LT$mio..token..Token$GT$$GT$4from17h*
   .text._ZN104_$LT$core..iter..adapters..cloned..Cloned$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
   .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN10serde_core3ser10Serializer11collect_seq17h*
@@ -914,6 +920,7 @@ SECTIONS { .text.shop : {
   .text._ZN10serde_json3ser6to_vec17h*
   .text._ZN10serde_json5value8to_value17h*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
+  .text._ZN113_$LT$core..iter..adapters..map_while..MapWhile$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$12downcast_raw17h*
   .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$13event_enabled17h*
   .text._ZN113_$LT$tracing_subscriber..layer..layered..Layered$LT$L$C$S$GT$$u20$as$u20$tracing_core..subscriber..Subscriber$GT$14max_level_hint17h*
@@ -925,6 +932,7 @@ SECTIONS { .text.shop : {
   .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
+  .text._ZN122_$LT$alloc..collections..vec_deque..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$8try_fold17h*
   .text._ZN124_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$C$N$C$E$C$W$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$12downcast_raw17h*
   .text._ZN124_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$C$N$C$E$C$W$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$8on_event17h*
   .text._ZN12clap_builder4util9any_value8AnyValue13downcast_into17h*
@@ -942,25 +950,48 @@ SECTIONS { .text.shop : {
   .text._ZN130_$LT$tracing_subscriber..filter..layer_filters..Filtered$LT$L$C$F$C$S$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$17register_callsite17h*
   .text._ZN130_$LT$tracing_subscriber..filter..layer_filters..Filtered$LT$L$C$F$C$S$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$7enabled17h*
   .text._ZN135_$LT$clap_builder..builder..value_parser..EnumValueParser$LT$E$GT$$u20$as$u20$clap_builder..builder..value_parser..TypedValueParser$GT$9parse_ref17h*
-  .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$10pass_input17h*
-  .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$16schedule_session17h*
+  .text._ZN13nestgate_node3api7Gateway12handle_batch17h*
+  .text._ZN13nestgate_node4edge10call_stage64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13send_datagram17h*
+  .text._ZN13nestgate_node4edge10call_stage64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$16confirm_datagram17h*
+  .text._ZN13nestgate_node4edge10call_stage64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$18find_datagram_flow17h*
+  .text._ZN13nestgate_node4edge11moved_flows10MovedFlows17compute_added_age17h*
+  .text._ZN13nestgate_node4edge14datagram_flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13track_opening17h*
+  .text._ZN13nestgate_node4edge14datagram_flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$17authorize_opening17h*
+  .text._ZN13nestgate_node4edge14datagram_flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$21authorize_tracked_key17h*
   .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$6update17h*
+  .text._ZN13nestgate_node4edge4peer17Peer$LT$State$GT$13update_routes17h*
+  .text._ZN13nestgate_node4edge4peer17Peer$LT$State$GT$19update_held_packets17h*
+  .text._ZN13nestgate_node4edge4send64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13schedule_send17h*
+  .text._ZN13nestgate_node4edge4send64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$17write_stream_from17h*
   .text._ZN13nestgate_node4edge5calls9CallTable15record_datagram17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11bind_handle17h*
-  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11peek_stream17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11update_flow17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13find_flow_mut17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13handle_events17h*
-  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13send_datagram17h*
+  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$15translate_event17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$17pass_confirmation17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$9authorize17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$9open_flow17h*
+  .text._ZN13nestgate_node4edge5turns64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$10pass_input17h*
+  .text._ZN13nestgate_node4edge5turns64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13schedule_work17h*
+  .text._ZN13nestgate_node4edge5turns64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$16schedule_session17h*
+  .text._ZN13nestgate_node4edge6routed64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11record_flow17h*
+  .text._ZN13nestgate_node4edge6routed64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$14resolve_packet17h*
+  .text._ZN13nestgate_node4edge7receive64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11peek_stream17h*
+  .text._ZN13nestgate_node4edge7receive64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$14consume_stream17h*
+  .text._ZN13nestgate_node4edge8payments64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$19record_stream_event17h*
+  .text._ZN13nestgate_node4edge9candidate64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$15check_candidate17h*
+  .text._ZN13nestgate_node4edge9interface14select_session17h*
+  .text._ZN13nestgate_node4edge9interface20resolve_local_packet17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$14consume_stream17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$14get_flow_class17h*
+  .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$17is_stream_one_way17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$17iter_flow_records17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$19poll_write_capacity17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$22get_socket_buffer_size17h*
+  .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$22is_finish_acknowledged17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$9open_flow17h*
+  .text._ZN13nestgate_node4edge9interface9open_flow17h*
   .text._ZN13nestgate_node6status1_86_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..Status$GT$9serialize17h*
   .text._ZN13nestgate_node6status1_90_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..PathStatus$GT$9serialize17h*
   .text._ZN13nestgate_node6status1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..TunnelStatus$GT$9serialize17h*
@@ -969,7 +1000,6 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_wire10identifier1_88_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..Role$GT$9serialize17h*
   .text._ZN13nestgate_wire10identifier1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..LinkKind$GT$9serialize17h*
   .text._ZN13nestgate_wire4flow1_87_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..flow..Transport$GT$9serialize17h*
-  .text._ZN13nestgate_wire5route1_89_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..route..Impairment$GT$9serialize17h*
   .text._ZN13nestgate_wire5route1_93_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..route..AgeBoundSource$GT$9serialize17h*
   .text._ZN13nestgate_wire6signal1_89_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..signal..PathState$GT$9serialize17h*
   .text._ZN13nestgate_wire7counter1_93_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..counter..DropCounters$GT$9serialize17h*
@@ -982,6 +1012,8 @@ SECTIONS { .text.shop : {
   .text._ZN15nestgate_policy6uplink1_94_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_policy..uplink..UplinkConfig$GT$9serialize17h*
   .text._ZN15nestgate_policy7address1_93_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_policy..address..HubAddress$GT$9serialize17h*
   .text._ZN15nestgate_policy8document1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_policy..document..HubEntry$GT$9serialize17h*
+  .text._ZN16nestgate_cluster13site_selector1_100_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_cluster..site_selector..SiteReason$GT$9serialize17h*
+  .text._ZN16nestgate_cluster13site_selector1_100_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_cluster..site_selector..SiteStatus$GT$9serialize17h*
   .text._ZN16nestgate_control6config1_93_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_control..config..ShopConfig$GT$9serialize17h*
   .text._ZN16nestgate_control6config1_96_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_control..config..GatewayConfig$GT$9serialize17h*
   .text._ZN16nestgate_control6config1_98_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_control..config..InterceptConfig$GT$9serialize17h*
@@ -990,6 +1022,7 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor3run17h*
+  .text._ZN16nestgate_runtime12request_gate11RequestGate13admit_request17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets13queue_batches17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets7receive17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets8transmit17h*
@@ -1000,6 +1033,8 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels15remove_channels17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels15run_maintenance17h*
   .text._ZN16nestgate_runtime4edge11EdgeSockets20close_moved_forwards17h*
+  .text._ZN16nestgate_runtime4edge15backlog_barrier32BacklogBarrier$LT$Statistics$GT$11admit_write17h*
+  .text._ZN16nestgate_runtime4edge15backlog_barrier32BacklogBarrier$LT$Statistics$GT$11has_backlog17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable12remove_entry17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable14remove_expired17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable15resume_openings17h*
@@ -1008,13 +1043,20 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime4edge3tcp8TcpProxy10close_flow17h*
   .text._ZN16nestgate_runtime4edge3tcp8TcpProxy11handle_tick17h*
   .text._ZN16nestgate_runtime4edge3tcp8TcpProxy13divert_packet17h*
+  .text._ZN16nestgate_runtime4edge3tcp8TcpProxy5serve17h*
+  .text._ZN16nestgate_runtime4edge4pool53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$10accept_syn17h*
+  .text._ZN16nestgate_runtime4edge4pool53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$12pass_to_pool17h*
+  .text._ZN16nestgate_runtime4edge4pool53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$19report_source_ports17h*
+  .text._ZN16nestgate_runtime4edge6stream14receive_buffer13ReceiveBuffer10read_bytes17h*
+  .text._ZN16nestgate_runtime4edge6stream6reader56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$21read_from_application17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams11serve_queue17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams12serve_stream17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams12serve_urgent17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams13serve_elastic17h*
+  .text._ZN16nestgate_runtime4edge6stream7Streams16confirm_deferred17h*
+  .text._ZN16nestgate_runtime4edge6stream7Streams17resume_keepalives17h*
   .text._ZN16nestgate_runtime4edge6stream8transfer56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$16confirm_delivery17h*
   .text._ZN16nestgate_runtime4edge6stream8transfer56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$20write_to_application17h*
-  .text._ZN16nestgate_runtime4edge6stream8transfer56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$21read_from_application17h*
   .text._ZN16nestgate_runtime4edge6stream8transfer56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$8transfer17h*
   .text._ZN16nestgate_runtime4edge8datagram7receive61_$LT$impl$u20$nestgate_runtime..edge..datagram..Datagrams$GT$11read_socket17h*
   .text._ZN16nestgate_runtime4edge8datagram7receive61_$LT$impl$u20$nestgate_runtime..edge..datagram..Datagrams$GT$12send_arrival17h*
@@ -1024,7 +1066,9 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$12carry_packet17h*
   .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$15dispatch_packet17h*
   .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$15read_tun_device17h*
+  .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$16is_stream_packet17h*
   .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$18dispatch_datagrams17h*
+  .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$23dispatch_transit_resets17h*
   .text._ZN16nestgate_runtime4edge8flow_log7FlowLog20record_changed_flows17h*
   .text._ZN16nestgate_runtime4edge8listener9Listeners5serve17h*
   .text._ZN16nestgate_runtime5admin11AdminSocket13start_serving17h*
@@ -1034,6 +1078,7 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime5pause13PauseDetector12report_pause17h*
   .text._ZN16nestgate_runtime6worker11time_slices53_$LT$impl$u20$nestgate_runtime..worker..EventLoop$GT$11serve_input17h*
   .text._ZN16nestgate_runtime6worker11time_slices53_$LT$impl$u20$nestgate_runtime..worker..EventLoop$GT$12serve_urgent17h*
+  .text._ZN16nestgate_runtime6worker11time_slices53_$LT$impl$u20$nestgate_runtime..worker..EventLoop$GT$14wait_for_quota17h*
   .text._ZN16nestgate_runtime6worker11time_slices53_$LT$impl$u20$nestgate_runtime..worker..EventLoop$GT$15receive_packets17h*
   .text._ZN16nestgate_runtime6worker11time_slices53_$LT$impl$u20$nestgate_runtime..worker..EventLoop$GT$15yield_to_urgent17h*
   .text._ZN16nestgate_runtime6worker11time_slices53_$LT$impl$u20$nestgate_runtime..worker..EventLoop$GT$18wait_for_cycle_end17h*
@@ -1067,6 +1112,7 @@ SECTIONS { .text.shop : {
   .text._ZN200_$LT$nestgate_control..config.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_control..config..InterceptConfig$GT$..deserialize..__FieldVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$7type_id17h*
   .text._ZN3std2io10read_until17h*
+  .text._ZN3std2io14read_to_string17h*
   .text._ZN3std2io16append_to_string17h*
   .text._ZN3std2io5Write9write_all17h*
   .text._ZN3std2rt10lang_start28_$u7b$$u7b$closure$u7d$$u7d$17h*
@@ -1109,6 +1155,7 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr56drop_in_place$LT$nestgate_node..status..TunnelStatus$GT$17h*
   .text._ZN4core3ptr57drop_in_place$LT$nestgate_node..status..SessionStatus$GT$17h*
   .text._ZN4core3ptr60drop_in_place$LT$clap_builder..builder..command..Command$GT$17h*
+  .text._ZN4core3ptr64drop_in_place$LT$nestgate_cluster..site_selector..SiteStatus$GT$17h*
   .text._ZN4core3ptr70drop_in_place$LT$std..thread..lifecycle..JoinInner$LT$$LP$$RP$$GT$$GT$17h*
   .text._ZN4core3ptr73drop_in_place$LT$alloc..vec..Vec$LT$nestgate_node..status..Status$GT$$GT$17h*
   .text._ZN4core3ptr75drop_in_place$LT$clap_builder..parser..matches..arg_matches..ArgMatches$GT$17h*
@@ -1121,6 +1168,8 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr93drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$alloc..string..String$GT$$GT$$GT$17h*
   .text._ZN4core3ptr97drop_in_place$LT$core..option..Option$LT$clap_builder..builder..value_parser..ValueParser$GT$$GT$17h*
   .text._ZN4core4hash11BuildHasher8hash_one17h*
+  .text._ZN4core4iter6traits8iterator8Iterator3nth17h*
+  .text._ZN4core4iter8adapters7flatten17and_then_or_clear17h*
   .text._ZN4slab13Slab$LT$T$GT$6retain17h*
   .text._ZN4toml2de8from_str17h*
   .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$6record17h*
@@ -1128,12 +1177,12 @@ SECTIONS { .text.shop : {
   .text._ZN56_$LT$std..io..Take$LT$T$GT$$u20$as$u20$std..io..Read$GT$8read_buf17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$19sift_down_to_bottom17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$3pop17h*
-  .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$4push17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$7sift_up17h*
   .text._ZN5alloc11collections5btree8navigate39LazyLeafRange$LT$BorrowType$C$K$C$V$GT$10init_front17h*
   .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$10retain_mut17h*
   .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$13push_back_mut17h*
   .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$19write_iter_wrapping17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
   .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$7reserve17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$10retain_mut17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$14extend_trusted17h*
@@ -1144,8 +1193,6 @@ SECTIONS { .text.shop : {
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN6anyhow7context92_$LT$impl$u20$anyhow..Context$LT$T$C$E$GT$$u20$for$u20$core..result..Result$LT$T$C$E$GT$$GT$12with_context17h*
   .text._ZN70_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
-  .text._ZN71_$LT$core..hash..sip..Hasher$LT$S$GT$$u20$as$u20$core..hash..Hasher$GT$5write17h*
-  .text._ZN71_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$core..hash..Hash$GT$4hash17h*
   .text._ZN71_$LT$std..sync..mpmc..Sender$LT$T$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$10parse_ref_17h*
   .text._ZN73_$LT$P$u20$as$u20$clap_builder..builder..value_parser..AnyValueParser$GT$15possible_values17h*
@@ -1165,7 +1212,6 @@ SECTIONS { .text.shop : {
   .text._ZN86_$LT$serde_json..value..ser..SerializeMap$u20$as$u20$serde_core..ser..SerializeMap$GT$13serialize_key17h*
   .text._ZN86_$LT$serde_json..value..ser..SerializeMap$u20$as$u20$serde_core..ser..SerializeMap$GT$15serialize_value17h*
   .text._ZN86_$LT$serde_json..value..ser..SerializeVec$u20$as$u20$serde_core..ser..SerializeSeq$GT$17serialize_element17h*
-  .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$10record_f6417h*
   .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$10record_str17h*
   .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$10record_u6417h*
   .text._ZN86_$LT$tracing_serde..SerdeMapVisitor$LT$S$GT$$u20$as$u20$tracing_core..field..Visit$GT$11record_bool17h*
@@ -1178,17 +1224,20 @@ SECTIONS { .text.shop : {
   .text._ZN8nestgate4main17h*
   .text._ZN8nestgate7gateway11run_command17h*
   .text._ZN8nestgate7logging18initialize_logging17h*
+  .text._ZN90_$LT$core..str..iter..Split$LT$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN91_$LT$toml..de..deserializer..array..ArraySeqAccess$u20$as$u20$serde_core..de..SeqAccess$GT$17next_element_seed17h*
   .text._ZN91_$LT$toml..de..deserializer..table..TableMapAccess$u20$as$u20$serde_core..de..MapAccess$GT$13next_key_seed17h*
   .text._ZN91_$LT$toml..de..deserializer..table..TableMapAccess$u20$as$u20$serde_core..de..MapAccess$GT$15next_value_seed17h*
   .text._ZN92_$LT$nestgate..gateway..GatewayArguments$u20$as$u20$clap_builder..derive..FromArgMatches$GT$20from_arg_matches_mut17h*
   .text._ZN93_$LT$tracing_subscriber..fmt..fmt_layer..Layer$LT$S$GT$$u20$as$u20$core..default..Default$GT$7default17h*
+  .text._ZN94_$LT$alloc..collections..vec_deque..VecDeque$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN94_$LT$nestgate..Arguments$LT$LabCommand$GT$$u20$as$u20$clap_builder..derive..CommandFactory$GT$7command17h*
   .text._ZN97_$LT$toml..de..deserializer..table..TableDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_option17h*
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_struct17h*
   .text._ZN99_$LT$serde_core..de..value..CowStrDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
+  .text._ZN9hashbrown11rustc_entry62_$LT$impl$u20$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$GT$11rustc_entry17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6insert17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6remove17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6retain17h*
@@ -1228,6 +1277,26 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN96_$LT$nestgate..operator..shop_arguments..ShopArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
+*.nestgate_cluster.*(
+  .text._ZN16nestgate_cluster10site_order6SiteId9from_name17h*
+  .text._ZN16nestgate_cluster10site_order9SiteOrder15list_connectors17h*
+  .text._ZN16nestgate_cluster13site_selector12SiteSelector10get_status17h*
+  .text._ZN16nestgate_cluster13site_selector12SiteSelector10list_sites17h*
+  .text._ZN16nestgate_cluster13site_selector12SiteSelector12is_measuring17h*
+  .text._ZN16nestgate_cluster13site_selector12SiteSelector21find_reference_uplink17h*
+  .text._ZN16nestgate_cluster13site_selector12SiteSelector9get_order17h*
+  .text._ZN16nestgate_cluster13site_selector12SiteSelector9set_sites17h*
+  .text._ZN16nestgate_cluster5cells10list_sites17h*
+  .text._ZN16nestgate_cluster5cells10select_hub17h*
+  .text._ZN16nestgate_cluster8services13match_classes17h*
+  .text._ZN16nestgate_cluster8services17find_site_service17h*
+  .text._ZN16nestgate_cluster8services18list_heaviest_pool17h*
+  .text._ZN16nestgate_cluster8services18list_heaviest_pool28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN4core5slice4sort6shared9smallsort11insert_tail17h*
+  .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left17h*
+  .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
+)
 *.nestgate_control.*(
   .text._RNvMNtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB2_5Waker10disconnect*
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker6notify*
@@ -1242,19 +1311,26 @@ SECTIONS { .text.shop : {
   .text._ZN10serde_json5value8to_value17h*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
   .text._ZN113_$LT$core..ops..try_trait..Wrapped$LT$T$C$A$C$F$GT$$u20$as$u20$core..ops..function..FnMut$LT$$LP$A$C$$RP$$GT$$GT$8call_mut17h*
-  .text._ZN137_$LT$alloc..collections..btree..dedup_sorted_iter..DedupSortedIter$LT$K$C$V$C$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN15nestgate_policy4keys1_93_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_policy..keys..VerifyingKey$GT$11deserialize17h*
   .text._ZN15nestgate_policy6syntax10parse_toml17h*
+  .text._ZN16nestgate_control12durable_file20write_temporary_file17h*
   .text._ZN16nestgate_control12durable_file21sync_parent_directory17h*
   .text._ZN16nestgate_control12durable_file22replace_file_with_mode17h*
   .text._ZN16nestgate_control12tcp_fallback15create_provider17h*
   .text._ZN16nestgate_control12tcp_fallback21create_client_session17h*
-  .text._ZN16nestgate_control5store16signed_inventory19load_inventory_copy17h*
-  .text._ZN16nestgate_control5store16signed_inventory21load_stored_inventory17h*
+  .text._ZN16nestgate_control12tcp_fallback7Preface6encode17h*
+  .text._ZN16nestgate_control5store14inventory_copy19load_inventory_copy17h*
+  .text._ZN16nestgate_control5store14inventory_copy21load_stored_inventory17h*
+  .text._ZN16nestgate_control5store4disk16load_policy_file17h*
   .text._ZN16nestgate_control5store4disk18load_stored_policy17h*
+  .text._ZN16nestgate_control5store4disk20load_previous_policy17h*
   .text._ZN16nestgate_control5store6client11StoreHandle14submit_request17h*
+  .text._ZN16nestgate_control5store6client11StoreHandle22handle_acknowledgement17h*
   .text._ZN16nestgate_control5store6client18start_store_client17h*
   .text._ZN16nestgate_control5store6client6Client10send_event17h*
+  .text._ZN16nestgate_control6bypass13exempt_socket17h*
+  .text._ZN16nestgate_control6bypass17list_destinations17h*
+  .text._ZN16nestgate_control6bypass18record_destination17h*
   .text._ZN16nestgate_control6config10ShopConfig21build_fallback_policy17h*
   .text._ZN16nestgate_control6config13GatewayConfig16get_admin_socket17h*
   .text._ZN16nestgate_control6config4file10check_role17h*
@@ -1290,28 +1366,33 @@ SECTIONS { .text.shop : {
   .text._ZN3std4sync4mpmc4zero16Channel$LT$T$GT$10disconnect17h*
   .text._ZN3std4sync4mpmc7channel17h*
   .text._ZN3std4sync4mpmc7counter17Receiver$LT$C$GT$7release17h*
+  .text._ZN3std4sync4once4Once15call_once_force28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN3std4sync6poison5mutex14Mutex$LT$T$GT$4lock17h*
   .text._ZN3std6thread5local17LocalKey$LT$T$GT$4with17h*
   .text._ZN3std6thread7builder7Builder15spawn_unchecked17h*
   .text._ZN3std6thread9lifecycle15spawn_unchecked17h*
   .text._ZN4core3ops8function6FnOnce40call_once$u7b$$u7b$vtable.shim$u7d$$u7d$17h*
   .text._ZN4core3ops8function6FnOnce9call_once17h*
   .text._ZN4core3ptr130drop_in_place$LT$core..result..Result$LT$$LP$$RP$$C$alloc..boxed..Box$LT$dyn$u20$core..any..Any$u2b$core..marker..Send$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr139drop_in_place$LT$std..sync..poison..mutex..MutexGuard$LT$alloc..collections..btree..set..BTreeSet$LT$core..net..ip_addr..IpAddr$GT$$GT$$GT$17h*
   .text._ZN4core3ptr201drop_in_place$LT$core..option..Option$LT$$LP$serde_spanned..spanned..Spanned$LT$alloc..borrow..Cow$LT$str$GT$$GT$$C$serde_spanned..spanned..Spanned$LT$toml..de..parser..devalue..DeValue$GT$$RP$$GT$$GT$17h*
   .text._ZN4core3ptr42drop_in_place$LT$std..io..error..Error$GT$17h*
   .text._ZN4core3ptr58drop_in_place$LT$nestgate_policy..signed..SignedPolicy$GT$17h*
   .text._ZN4core3ptr60drop_in_place$LT$nestgate_control..config..GatewayConfig$GT$17h*
   .text._ZN4core3ptr67drop_in_place$LT$nestgate_control..tcp_fallback..AnyCertificate$GT$17h*
   .text._ZN4core3ptr73drop_in_place$LT$std..thread..join_handle..JoinHandle$LT$$LP$$RP$$GT$$GT$17h*
-  .text._ZN4core3ptr93drop_in_place$LT$std..sync..poison..mutex..MutexGuard$LT$std..sync..mpmc..zero..Inner$GT$$GT$17h*
   .text._ZN4core3ptr94drop_in_place$LT$core..result..Result$LT$alloc..string..String$C$std..io..error..Error$GT$$GT$17h*
   .text._ZN4core5error5Error5cause17h*
   .text._ZN4toml2de8from_str17h*
   .text._ZN56_$LT$std..io..Take$LT$T$GT$$u20$as$u20$std..io..Read$GT$4read17h*
   .text._ZN56_$LT$std..io..Take$LT$T$GT$$u20$as$u20$std..io..Read$GT$8read_buf17h*
-  .text._ZN5alloc11collections5btree3fix178_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Owned$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$$GT$29fix_right_border_of_plentiful17h*
-  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$27bulk_build_from_sorted_iter17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$5entry17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
-  .text._ZN5alloc11collections5btree6append178_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Owned$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$$GT$9bulk_push17h*
+  .text._ZN5alloc11collections5btree3map5entry28VacantEntry$LT$K$C$V$C$A$GT$12insert_entry17h*
+  .text._ZN5alloc11collections5btree4node210Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$16insert_recursing17h*
+  .text._ZN5alloc11collections5btree4node210Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$6insert17h*
+  .text._ZN5alloc11collections5btree6search91_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$BorrowType$C$K$C$V$C$Type$GT$$GT$14find_key_index17h*
   .text._ZN5alloc11collections5btree8navigate263_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Dying$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$$GT$16deallocating_end17h*
   .text._ZN5alloc11collections5btree8navigate263_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Dying$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$$GT$17deallocating_next17h*
   .text._ZN5alloc11collections5btree8navigate39LazyLeafRange$LT$BorrowType$C$K$C$V$GT$10init_front17h*
@@ -1333,6 +1414,7 @@ SECTIONS { .text.shop : {
   .text._ZN8chacha203rng91_$LT$impl$u20$rand_core..block..Generator$u20$for$u20$chacha20..ChaChaCore$LT$R$C$V$GT$$GT$8generate17h*
   .text._ZN8chacha208backends4avx211add_xor_rot17h*
   .text._ZN8chacha208backends4avx29rng_inner17h*
+  .text._ZN8tempfile4file13NamedTempFile6new_in17h*
   .text._ZN8tempfile4file8TempPath7persist17h*
   .text._ZN8tempfile4util13create_helper17h*
   .text._ZN91_$LT$toml..de..deserializer..array..ArraySeqAccess$u20$as$u20$serde_core..de..SeqAccess$GT$17next_element_seed17h*
@@ -1345,15 +1427,18 @@ SECTIONS { .text.shop : {
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$16deserialize_enum17h*
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_option17h*
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_struct17h*
+  .text._ZN99_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN99_$LT$alloc..collections..btree..map..IntoIter$LT$K$C$V$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN99_$LT$nestgate_control..config..ShopConfig$u20$as$u20$nestgate_control..config..file..ConfigFile$GT$8validate17h*
   .text._ZN99_$LT$serde_core..de..value..CowStrDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
+  .text.unlikely._ZN3std4sync9once_lock17OnceLock$LT$T$GT$10initialize17h*
 )
 *.nestgate_node.*(
   .text._RNvMNtCsgEmfK2I1SDS_4core4timeNtB2_8Duration13from_secs_f64
   .text._RNvXs2_NtNtCsjrHSEGnQ3l9_3std4hash6randomNtB5_13DefaultHasherNtNtCsgEmfK2I1SDS_4core4hash6Hasher5write
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN107_$LT$alloc..collections..vec_deque..VecDeque$LT$T$GT$$u20$as$u20$nestgate_wire..capacity..SpareCapacity$GT$22release_spare_capacity17h*
+  .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN10serde_core2de5impls79_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..string..String$GT$11deserialize17h*
   .text._ZN10serde_core2de9SeqAccess12next_element17h*
@@ -1363,15 +1448,16 @@ SECTIONS { .text.shop : {
   .text._ZN112_$LT$std..collections..hash..map..HashMap$LT$K$C$V$C$S$GT$$u20$as$u20$nestgate_wire..capacity..SpareCapacity$GT$22release_spare_capacity17h*
   .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
+  .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN13nestgate_node10input_wait9InputWait12admit_packet17h*
+  .text._ZN13nestgate_node10path_rules15make_path_rules17h*
   .text._ZN13nestgate_node10shop_event10EventQueue10push_event17h*
+  .text._ZN13nestgate_node10shop_event10EventQueue11build_batch17h*
   .text._ZN13nestgate_node10shop_event9ShopEvent14write_log_line17h*
-  .text._ZN13nestgate_node10uplink_log9UplinkLog12list_changes17h*
   .text._ZN13nestgate_node10work_queue9WorkQueue10mark_ready17h*
   .text._ZN13nestgate_node10work_queue9WorkQueue13expire_timers17h*
   .text._ZN13nestgate_node10work_queue9WorkQueue13replace_timer17h*
   .text._ZN13nestgate_node10work_queue9WorkQueue9set_timer17h*
-  .text._ZN13nestgate_node12call_quality10CallRecord14write_log_line17h*
-  .text._ZN13nestgate_node12call_quality1_96_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..call_quality..CallRecord$GT$9serialize17h*
   .text._ZN13nestgate_node12policy_agent11PolicyAgent11poll_policy17h*
   .text._ZN13nestgate_node12policy_agent11PolicyAgent13request_parts17h*
   .text._ZN13nestgate_node12policy_agent11PolicyAgent15announce_policy17h*
@@ -1379,59 +1465,107 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_node12policy_agent11PolicyAgent16handle_candidate17h*
   .text._ZN13nestgate_node12policy_agent11PolicyAgent18handle_store_event17h*
   .text._ZN13nestgate_node12policy_agent11PolicyAgent3new17h*
-  .text._ZN13nestgate_node13authorization15make_path_rules17h*
+  .text._ZN13nestgate_node13authorization7FlowKey17decide_for_opener17h*
   .text._ZN13nestgate_node13authorization7FlowKey6decide17h*
   .text._ZN13nestgate_node13authorization7FlowKey9authorize17h*
+  .text._ZN13nestgate_node15payment_monitor10Connection10handle_end17h*
+  .text._ZN13nestgate_node15payment_monitor14PaymentMonitor12record_event17h*
+  .text._ZN13nestgate_node15payment_monitor14PaymentMonitor14has_connection17h*
+  .text._ZN13nestgate_node15payment_monitor14PaymentMonitor17record_flow_event17h*
+  .text._ZN13nestgate_node16budget_exemption12SessionRules12select_rules17h*
+  .text._ZN13nestgate_node16budget_exemption16list_preferences17h*
+  .text._ZN13nestgate_node16budget_exemption17find_exempt_class17h*
+  .text._ZN13nestgate_node16budget_exemption17is_exempt_opening17h*
   .text._ZN13nestgate_node16budget_exemption22apply_budget_exemption17h*
+  .text._ZN13nestgate_node3api14ReceivedPacket13split_packets17h*
+  .text._ZN13nestgate_node4edge11moved_flows10MovedFlows14remove_expired17h*
   .text._ZN13nestgate_node4edge11refusal_log10RefusalLog7advance17h*
-  .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$11run_session17h*
   .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$12apply_policy17h*
   .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$12list_indexes17h*
   .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$6insert17h*
   .text._ZN13nestgate_node4edge4peer17Peer$LT$State$GT$13update_routes17h*
+  .text._ZN13nestgate_node4edge4send64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$12send_packets17h*
   .text._ZN13nestgate_node4edge5calls4Call13record_sample17h*
   .text._ZN13nestgate_node4edge5calls4Call15compute_quality17h*
   .text._ZN13nestgate_node4edge5calls9CallTable11get_quality17h*
   .text._ZN13nestgate_node4edge5calls9CallTable11remove_flow17h*
   .text._ZN13nestgate_node4edge5calls9CallTable14handle_timeout17h*
+  .text._ZN13nestgate_node4edge5calls9CallTable14record_arrival17h*
   .text._ZN13nestgate_node4edge5calls9CallTable8add_flow17h*
-  .text._ZN13nestgate_node4edge5calls9VoiceFlow8end_call17h*
+  .text._ZN13nestgate_node4edge5calls9CallTable9find_flow17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13handle_events17h*
+  .text._ZN13nestgate_node4edge5turns64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13schedule_work17h*
+  .text._ZN13nestgate_node4edge6routed11RoutedState11get_tracker17h*
+  .text._ZN13nestgate_node4edge6routed11RoutedState13add_open_flow17h*
+  .text._ZN13nestgate_node4edge6routed11RoutedState13has_open_flow17h*
   .text._ZN13nestgate_node4edge6routed11RoutedState14remove_expired17h*
+  .text._ZN13nestgate_node4edge6routed11RoutedState9find_flow17h*
   .text._ZN13nestgate_node4edge6routed64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$14resolve_packet17h*
+  .text._ZN13nestgate_node4edge7receive12ReceiveStage13reset_session17h*
+  .text._ZN13nestgate_node4edge7tracker11FlowTracker11record_flow17h*
+  .text._ZN13nestgate_node4edge9reopening14reopen_streams17h*
+  .text._ZN13nestgate_node4shop10hub_health43_$LT$impl$u20$nestgate_node..shop..Shop$GT$13has_hub_queue17h*
   .text._ZN13nestgate_node4shop10hub_health43_$LT$impl$u20$nestgate_node..shop..Shop$GT$16plan_active_test17h*
   .text._ZN13nestgate_node4shop10hub_health43_$LT$impl$u20$nestgate_node..shop..Shop$GT$9plan_test17h*
+  .text._ZN13nestgate_node4shop10hub_routes15is_other_faster17h*
   .text._ZN13nestgate_node4shop11uplink_plan10UplinkPlan20list_metered_sockets17h*
   .text._ZN13nestgate_node4shop4Shop12open_session17h*
   .text._ZN13nestgate_node4shop4Shop12run_sessions17h*
+  .text._ZN13nestgate_node4shop4Shop12run_sessions28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN13nestgate_node4shop4Shop14receive_packet17h*
   .text._ZN13nestgate_node4shop4Shop15refresh_signals17h*
   .text._ZN13nestgate_node4shop4Shop3new17h*
   .text._ZN13nestgate_node4shop4role96_$LT$impl$u20$nestgate_node..edge..interface..EdgeRole$u20$for$u20$nestgate_node..shop..Shop$GT$12find_session17h*
   .text._ZN13nestgate_node4shop4role96_$LT$impl$u20$nestgate_node..edge..interface..EdgeRole$u20$for$u20$nestgate_node..shop..Shop$GT$14resolve_packet17h*
+  .text._ZN13nestgate_node4shop4role96_$LT$impl$u20$nestgate_node..edge..interface..EdgeRole$u20$for$u20$nestgate_node..shop..Shop$GT$15has_alternative17h*
   .text._ZN13nestgate_node4shop7control43_$LT$impl$u20$nestgate_node..shop..Shop$GT$10switch_hub17h*
   .text._ZN13nestgate_node4shop7control43_$LT$impl$u20$nestgate_node..shop..Shop$GT$12apply_policy17h*
   .text._ZN13nestgate_node4shop7control43_$LT$impl$u20$nestgate_node..shop..Shop$GT$16run_control_loop17h*
+  .text._ZN13nestgate_node4shop7profile43_$LT$impl$u20$nestgate_node..shop..Shop$GT$16announce_profile17h*
+  .text._ZN13nestgate_node4shop7profile43_$LT$impl$u20$nestgate_node..shop..Shop$GT$17restore_addresses17h*
   .text._ZN13nestgate_node4shop7uplinks16describe_uplinks17h*
   .text._ZN13nestgate_node4shop7uplinks43_$LT$impl$u20$nestgate_node..shop..Shop$GT$14update_uplinks17h*
+  .text._ZN13nestgate_node4shop7uplinks43_$LT$impl$u20$nestgate_node..shop..Shop$GT$15set_host_routes17h*
+  .text._ZN13nestgate_node4shop7uplinks43_$LT$impl$u20$nestgate_node..shop..Shop$GT$19set_uplink_readings17h*
   .text._ZN13nestgate_node4shop8failover10Comparison7advance17h*
+  .text._ZN13nestgate_node4shop8failover8Failover21has_better_substitute17h*
+  .text._ZN13nestgate_node4shop8failover8Failover9plan_move28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN13nestgate_node4shop8failover9find_best28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN13nestgate_node4shop8hub_link7HubLink21has_uplink_missing_at17h*
+  .text._ZN13nestgate_node4shop8hub_poll43_$LT$impl$u20$nestgate_node..shop..Shop$GT$19set_previous_policy17h*
+  .text._ZN13nestgate_node4shop8hub_poll7HubPoll20list_uninformed_hubs17h*
+  .text._ZN13nestgate_node4shop8hub_poll7HubPoll25has_only_unlisted_holders17h*
+  .text._ZN13nestgate_node4shop8hub_poll7HubPoll26list_uninformed_connectors17h*
+  .text._ZN13nestgate_node4shop8hub_pool11create_link17h*
+  .text._ZN13nestgate_node4shop8hub_pool23list_fallback_addresses17h*
   .text._ZN13nestgate_node4shop8hub_pool7HubPool12find_standby17h*
-  .text._ZN13nestgate_node4shop8hub_pool7HubPool15set_policy_hubs17h*
+  .text._ZN13nestgate_node4shop8hub_pool7HubPool8dial_hub17h*
+  .text._ZN13nestgate_node4shop8reporter8Reporter18has_report_changed17h*
   .text._ZN13nestgate_node4shop8services17ServiceConnectors16select_connector17h*
+  .text._ZN13nestgate_node4shop9placement43_$LT$impl$u20$nestgate_node..shop..Shop$GT$16order_connectors17h*
+  .text._ZN13nestgate_node4shop9placement43_$LT$impl$u20$nestgate_node..shop..Shop$GT$16update_placement17h*
+  .text._ZN13nestgate_node4shop9secondary14set_attachment17h*
+  .text._ZN13nestgate_node4shop9secondary43_$LT$impl$u20$nestgate_node..shop..Shop$GT$23list_session_connectors17h*
+  .text._ZN13nestgate_node6dialer11source_port12PortSchedule12record_state17h*
   .text._ZN13nestgate_node6dialer12tcp_fallback47_$LT$impl$u20$nestgate_node..dialer..Dialer$GT$21handle_probe_response17h*
   .text._ZN13nestgate_node6dialer5names11AddressList14list_addresses17h*
   .text._ZN13nestgate_node6dialer5names11AddressList9set_entry17h*
   .text._ZN13nestgate_node6dialer5names47_$LT$impl$u20$nestgate_node..dialer..Dialer$GT$15request_lookups17h*
   .text._ZN13nestgate_node6dialer6Dialer10is_working17h*
   .text._ZN13nestgate_node6dialer6Dialer12is_recipient17h*
+  .text._ZN13nestgate_node6dialer6Dialer12update_entry17h*
   .text._ZN13nestgate_node6dialer6Dialer13poll_transmit17h*
   .text._ZN13nestgate_node6dialer6Dialer14handle_timeout17h*
   .text._ZN13nestgate_node6dialer6Dialer15handle_response17h*
   .text._ZN13nestgate_node6dialer6Dialer15renew_handshake17h*
   .text._ZN13nestgate_node6dialer6Dialer19get_initiation_time17h*
+  .text._ZN13nestgate_node6dialer6Dialer23list_initiation_sockets17h*
   .text._ZN13nestgate_node6dialer6Dialer3new17h*
+  .text._ZN13nestgate_node6dialer8fallback47_$LT$impl$u20$nestgate_node..dialer..Dialer$GT$17is_probed_address17h*
+  .text._ZN13nestgate_node6dialer8fallback47_$LT$impl$u20$nestgate_node..dialer..Dialer$GT$22set_fallback_addresses17h*
   .text._ZN13nestgate_node6health1_90_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..health..LossCounts$GT$9serialize17h*
   .text._ZN13nestgate_node6packet13PacketHeaders14parse_datagram17h*
+  .text._ZN13nestgate_node6packet13PacketHeaders18parse_datagram_mtu17h*
   .text._ZN13nestgate_node6packet13PacketHeaders5parse17h*
   .text._ZN13nestgate_node6packet13parse_headers17h*
   .text._ZN13nestgate_node6status12TunnelStatus3new17h*
@@ -1439,44 +1573,54 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_node7message1_87_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..message..Uplink$GT$9serialize17h*
   .text._ZN13nestgate_node7message1_88_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..message..Message$GT$9serialize17h*
   .text._ZN13nestgate_node7message1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..message..ShopProfile$GT$9serialize17h*
+  .text._ZN13nestgate_node7message7Message4send17h*
   .text._ZN13nestgate_node7message7Message5parse17h*
   .text._ZN13nestgate_node7message7Message7send_on17h*
   .text._ZN13nestgate_node7uplinks11UplinkUsage13list_by_index17h*
   .text._ZN13nestgate_node7uplinks14UplinkSettings20list_initial_sockets17h*
-  .text._ZN13nestgate_wire6record13encode_record17h*
   .text._ZN13postcard_core2de15try_take_varint17h*
   .text._ZN140_$LT$alloc..collections..vec_deque..VecDeque$LT$T$C$A$GT$$u20$as$u20$alloc..collections..vec_deque..spec_extend..SpecExtend$LT$T$C$I$GT$$GT$11spec_extend17h*
   .text._ZN14nestgate_proxy4quic7subflow7Subflow12emit_packets17h*
-  .text._ZN14nestgate_proxy9scheduler12emit_payload17h*
-  .text._ZN14nestgate_proxy9scheduler21Scheduler$LT$Emit$GT$15send_unreliable17h*
   .text._ZN14nestgate_proxy9scheduler21Scheduler$LT$Emit$GT$5flush17h*
   .text._ZN14nestgate_proxy9scheduler21Scheduler$LT$Emit$GT$5flush28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN14nestgate_proxy9scheduler6copies23FrameWriter$LT$Emit$GT$11write_frame17h*
   .text._ZN14nestgate_proxy9scheduler6copies66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$17send_class_copies17h*
+  .text._ZN14nestgate_proxy9scheduler6copies66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$17send_route_copies17h*
+  .text._ZN14nestgate_proxy9scheduler6routed66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$11send_routed17h*
   .text._ZN14nestgate_proxy9scheduler7elastic66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$12compute_skip17h*
   .text._ZN14nestgate_proxy9scheduler7elastic66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$20measure_faster_paths17h*
+  .text._ZN14nestgate_proxy9scheduler8priority66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$15has_stream_data17h*
+  .text._ZN14nestgate_proxy9scheduler8priority66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$15send_unreliable17h*
   .text._ZN15nestgate_tunnel6tunnel15deliver_payload17h*
   .text._ZN15nestgate_tunnel6tunnel6Tunnel13handle_packet17h*
   .text._ZN15nestgate_tunnel6tunnel6Tunnel13handle_packet28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_cluster10site_order1_96_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_cluster..site_order..SiteOrder$GT$9serialize17h*
   .text._ZN183_$LT$nestgate_node..message.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_node..message..Message$GT$..deserialize..__Visitor$u20$as$u20$serde_core..de..Visitor$GT$10visit_enum17h*
+  .text._ZN4core3ptr1849drop_in_place$LT$core..option..Option$LT$core..iter..adapters..chain..Chain$LT$core..iter..adapters..chain..Chain$LT$core..iter..adapters..flatten..FlatMap$LT$core..iter..adapters..chain..Chain$LT$core..iter..adapters..filter..Filter$LT$core..slice..iter..Iter$LT$nestgate_node..shop..services..ServiceConnectors$GT$$C$nestgate_node..shop..services..Services..iter_watched..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$core..iter..adapters..filter..Filter$LT$core..slice..iter..Iter$LT$nestgate_node..shop..services..ServiceConnectors$GT$$C$nestgate_node..shop..services..Services..iter_watched..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$C$core..iter..adapters..map..Map$LT$core..iter..adapters..take..Take$LT$core..slice..iter..Iter$LT$$LP$nestgate_wire..identifier..GatewayId$C$nestgate_policy..document..ConnectorEntry$RP$$GT$$GT$$C$nestgate_node..shop..services..Services..iter_watched..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$nestgate_node..shop..services..Services..iter_watched..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$alloc..vec..into_iter..IntoIter$LT$nestgate_wire..identifier..GatewayId$GT$$GT$$C$core..iter..adapters..chain..Chain$LT$core..iter..adapters..map..Map$LT$core..iter..adapters..flatten..FlatMap$LT$core..option..IntoIter$LT$$RF$alloc..sync..Arc$LT$nestgate_policy..classify..Policy$GT$$GT$$C$$RF$$u5b$nestgate_policy..document..ConnectorEntry$u5d$$C$nestgate_node..shop..hub_poll..$LT$impl$u20$nestgate_node..shop..Shop$GT$..iter_polled_connectors..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$nestgate_node..shop..hub_poll..$LT$impl$u20$nestgate_node..shop..Shop$GT$..iter_polled_connectors..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$core..iter..adapters..flatten..Flatten$LT$core..option..IntoIter$LT$alloc..vec..Vec$LT$nestgate_wire..identifier..GatewayId$GT$$GT$$GT$$GT$$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr201drop_in_place$LT$std..collections..hash..map..HashMap$LT$core..option..Option$LT$nestgate_wire..identifier..GatewayId$GT$$C$nestgate_node..edge..tracker..FlowTracker$C$rustc_hash..FxBuildHasher$GT$$GT$17h*
   .text._ZN4core3ptr46drop_in_place$LT$nestgate_node..api..Event$GT$17h*
   .text._ZN4core3ptr51drop_in_place$LT$nestgate_node..api..StoreEvent$GT$17h*
   .text._ZN4core3ptr51drop_in_place$LT$nestgate_node..message..Answer$GT$17h*
   .text._ZN4core3ptr52drop_in_place$LT$nestgate_node..message..Message$GT$17h*
+  .text._ZN4core3ptr534drop_in_place$LT$core..iter..adapters..flatten..FlatMap$LT$core..iter..adapters..chain..Chain$LT$core..iter..sources..once..Once$LT$$RF$nestgate_policy..document..HubEntry$GT$$C$core..iter..adapters..filter..Filter$LT$core..slice..iter..Iter$LT$nestgate_policy..document..HubEntry$GT$$C$nestgate_node..shop..hub_pool..list_fallback_addresses..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$C$alloc..vec..Vec$LT$nestgate_policy..address..HubAddress$GT$$C$nestgate_node..shop..hub_pool..list_fallback_addresses..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$17h*
   .text._ZN4core3ptr56drop_in_place$LT$nestgate_policy..document..HubEntry$GT$17h*
+  .text._ZN4core3ptr56drop_in_place$LT$nestgate_proxy..routed..RoutedQueue$GT$17h*
   .text._ZN4core3ptr57drop_in_place$LT$nestgate_node..health..TrafficReport$GT$17h*
   .text._ZN4core3ptr57drop_in_place$LT$nestgate_node..shop_event..ShopEvent$GT$17h*
   .text._ZN4core3ptr57drop_in_place$LT$snow..handshakestate..HandshakeState$GT$17h*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$nestgate_policy..uplink..UplinkEntry$GT$$GT$17h*
   .text._ZN4core3ptr86drop_in_place$LT$core..option..Option$LT$nestgate_node..uplinks..StoredUplinks$GT$$GT$17h*
   .text._ZN4core4hash11BuildHasher8hash_one17h*
+  .text._ZN4core4iter6traits8iterator8Iterator8try_fold17h*
   .text._ZN4core4iter8adapters7flatten17and_then_or_clear17h*
   .text._ZN4core4iter8adapters7flatten26FlattenCompat$LT$I$C$U$GT$13iter_try_fold17h*
   .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left17h*
   .text._ZN4core6option15Option$LT$T$GT$6filter17h*
   .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$6record17h*
+  .text._ZN53_$LT$T$u20$as$u20$core..slice..cmp..SliceContains$GT$14slice_contains17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$3pop17h*
+  .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
   .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
-  .text._ZN5alloc3str17join_generic_copy17h*
   .text._ZN63_$LT$A$u20$as$u20$core..slice..cmp..SlicePartialEq$LT$B$GT$$GT$17equal_same_length17h*
   .text._ZN71_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$core..hash..Hash$GT$4hash17h*
   .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$10get_status17h*
@@ -1484,22 +1628,23 @@ SECTIONS { .text.shop : {
   .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$12handle_pause17h*
   .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$12poll_timeout17h*
   .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$13handle_packet17h*
+  .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$13poll_transmit17h*
   .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$18handle_store_event17h*
   .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$18list_tcp_addresses17h*
+  .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$19poll_early_transmit17h*
   .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$7advance17h*
   .text._ZN74_$LT$nestgate_policy..document..HubEntry$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN75_$LT$nestgate_node..health..TrafficReport$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN76_$LT$nestgate_node..message..ShopProfile$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
-  .text._ZN77_$LT$nestgate_node..health..TrafficReport$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
   .text._ZN78_$LT$nestgate_policy..uplink..UplinkConfig$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
-  .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
   .text._ZN87_$LT$T$u20$as$u20$alloc..slice..$LT$impl$u20$$u5b$T$u5d$$GT$..to_vec_in..ConvertVec$GT$6to_vec17h*
-  .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN8chacha203rng91_$LT$impl$u20$rand_core..block..Generator$u20$for$u20$chacha20..ChaChaCore$LT$R$C$V$GT$$GT$8generate17h*
   .text._ZN8chacha208backends4avx29rng_inner17h*
+  .text._ZN9hashbrown11rustc_entry62_$LT$impl$u20$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$GT$11rustc_entry17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6insert17h*
   .text._ZN9hashbrown3raw13RawTableInner22fallible_with_capacity17h*
+  .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$4find17h*
   .text.unlikely._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
   .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
@@ -1520,7 +1665,13 @@ SECTIONS { .text.shop : {
   .text._ZN10serde_core2de5impls80_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$$u5b$T$u3b$$u20$2$u5d$$GT$11deserialize17h*
   .text._ZN10serde_core2de5impls82_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$11deserialize17h*
   .text._ZN10serde_core2de5impls87_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$core..option..Option$LT$T$GT$$GT$11deserialize17h*
+  .text._ZN10serde_core2de9SeqAccess12next_element17h*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
+  .text._ZN112_$LT$alloc..string..String$u20$as$u20$core..iter..traits..collect..FromIterator$LT$alloc..string..String$GT$$GT$9from_iter17h*
+  .text._ZN113_$LT$core..ops..try_trait..Wrapped$LT$T$C$A$C$F$GT$$u20$as$u20$core..ops..function..FnMut$LT$$LP$A$C$$RP$$GT$$GT$8call_mut17h*
+  .text._ZN116_$LT$unicode_normalization..recompose..Recompositions$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN121_$LT$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$u20$as$u20$core..iter..traits..collect..Extend$LT$$LP$K$C$V$RP$$GT$$GT$6extend17h*
+  .text._ZN125_$LT$$RF$mut$u20$core..array..drain..Drain$LT$T$C$_$C$F$GT$$u20$as$u20$core..ops..function..FnMut$LT$$LP$usize$C$$RP$$GT$$GT$8call_mut17h*
   .text._ZN13nestgate_wire6record18decode_record_body17h*
   .text._ZN15nestgate_policy4keys114_$LT$impl$u20$core..convert..From$LT$nestgate_policy..keys..VerifyingKey$GT$$u20$for$u20$alloc..string..String$GT$4from17h*
   .text._ZN15nestgate_policy4keys8KeyChain11find_signer17h*
@@ -1532,8 +1683,10 @@ SECTIONS { .text.shop : {
   .text._ZN15nestgate_policy6signed1_97_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_policy..signed..PolicyMetadata$GT$11deserialize17h*
   .text._ZN15nestgate_policy6signed4Text7restore17h*
   .text._ZN15nestgate_policy6syntax10parse_toml17h*
+  .text._ZN15nestgate_policy6syntax12is_same_name17h*
   .text._ZN15nestgate_policy6syntax12parse_prefix17h*
   .text._ZN15nestgate_policy6syntax13validate_name17h*
+  .text._ZN15nestgate_policy6syntax14lowercase_name17h*
   .text._ZN15nestgate_policy6syntax14normalize_name17h*
   .text._ZN15nestgate_policy6syntax1_92_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_policy..syntax..PortRange$GT$11deserialize17h*
   .text._ZN15nestgate_policy6syntax20deserialize_prefixes17h*
@@ -1541,6 +1694,7 @@ SECTIONS { .text.shop : {
   .text._ZN15nestgate_policy6uplink12UplinkConfig12is_same_link17h*
   .text._ZN15nestgate_policy6uplink15UplinkOverrides15resolve_uplinks17h*
   .text._ZN15nestgate_policy6uplink15UplinkOverrides15resolve_uplinks28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN15nestgate_policy6uplink15UplinkOverrides17find_unknown_name17h*
   .text._ZN15nestgate_policy6uplink16validate_uplinks17h*
   .text._ZN15nestgate_policy6uplink23validate_interface_name17h*
   .text._ZN15nestgate_policy6uplink51_$LT$impl$u20$nestgate_policy..classify..Policy$GT$21select_uplink_entries17h*
@@ -1581,26 +1735,33 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr201drop_in_place$LT$core..option..Option$LT$$LP$serde_spanned..spanned..Spanned$LT$alloc..borrow..Cow$LT$str$GT$$GT$$C$serde_spanned..spanned..Spanned$LT$toml..de..parser..devalue..DeValue$GT$$RP$$GT$$GT$17h*
   .text._ZN4core3ptr39drop_in_place$LT$toml..value..Value$GT$17h*
   .text._ZN4core3ptr93drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$alloc..string..String$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr99drop_in_place$LT$unicode_normalization..recompose..Recompositions$LT$core..str..iter..Chars$GT$$GT$17h*
   .text._ZN4core3str21_$LT$impl$u20$str$GT$12trim_matches17h*
   .text._ZN4core4hash11BuildHasher8hash_one17h*
   .text._ZN4core4iter8adapters11try_process17h*
+  .text._ZN4core5array40_$LT$impl$u20$$u5b$T$u3b$$u20$N$u5d$$GT$7try_map17h*
   .text._ZN4toml2de8from_str17h*
   .text._ZN53_$LT$T$u20$as$u20$core..slice..cmp..SliceContains$GT$14slice_contains17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$10retain_mut17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$16extend_desugared17h*
   .text._ZN5alloc4sync12Arc$LT$T$GT$19allocate_for_layout17h*
+  .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow17h*
   .text._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$10deallocate17h*
+  .text._ZN63_$LT$A$u20$as$u20$core..slice..cmp..SlicePartialEq$LT$B$GT$$GT$17equal_same_length17h*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN6base646encode19encode_with_padding17h*
   .text._ZN6base646engine6Engine6decode5inner17h*
   .text._ZN6base646engine6Engine6encode5inner17h*
+  .text._ZN70_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
+  .text._ZN70_$LT$nestgate_policy..document..Rule$u20$as$u20$core..clone..Clone$GT$5clone17h*
+  .text._ZN72_$LT$alloc..sync..Weak$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN74_$LT$nestgate_policy..keys..VerifyingKey$u20$as$u20$core..fmt..Display$GT$3fmt17h*
   .text._ZN75_$LT$nestgate_policy..address..HubAddress$u20$as$u20$core..fmt..Display$GT$3fmt17h*
-  .text._ZN76_$LT$hashbrown..raw..RawTable$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN77_$LT$nestgate_wire..key..PublicKey$u20$as$u20$serde_core..de..Deserialize$GT$11deserialize17h*
   .text._ZN80_$LT$serde_core..de..impls..StringVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN82_$LT$core..char..ToLowercase$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
+  .text._ZN82_$LT$core..char..ToUppercase$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
   .text._ZN82_$LT$nestgate_policy..keys..VerifyingKey$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
   .text._ZN83_$LT$nestgate_policy..address..HubAddress$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
   .text._ZN85_$LT$toml..de..deserializer..Deserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_struct17h*
@@ -1619,13 +1780,16 @@ SECTIONS { .text.shop : {
   .text._ZN9hashbrown3raw13RawTableInner13drop_elements17h*
   .text._ZN9hashbrown3raw13RawTableInner16drop_inner_table17h*
   .text._ZN9hashbrown3raw13RawTableInner17new_uninitialized17h*
-  .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$15clone_from_impl17h*
-  .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$17new_uninitialized17h*
+  .text._ZN9hashbrown3raw21RawIterRange$LT$T$GT$9fold_impl17h*
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.nestgate_proxy.*(
   .text._RNvMNtCsgEmfK2I1SDS_4core4timeNtB2_8Duration13from_secs_f64*
+  .text._RNvXs6_NtNtCsjrHSEGnQ3l9_3std2io5implsRShNtB7_4Read13read_vectored
+  .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN10serde_core2de5impls82_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$11deserialize17h*
   .text._ZN10serde_core2de9SeqAccess12next_element17h*
+  .text._ZN10serde_core3ser5impls81_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$9serialize17h*
   .text._ZN10serde_core3ser5impls85_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$core..net..ip_addr..Ipv4Addr$GT$9serialize17h*
   .text._ZN10serde_core3ser5impls86_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$core..option..Option$LT$T$GT$$GT$9serialize17h*
   .text._ZN110_$LT$nestgate_proxy..quic..connection..config..NoController$u20$as$u20$quinn_proto..congestion..Controller$GT$14initial_window17h*
@@ -1641,8 +1805,10 @@ SECTIONS { .text.shop : {
   .text._ZN125_$LT$quinn_proto..cid_generator..RandomConnectionIdGenerator$u20$as$u20$quinn_proto..cid_generator..ConnectionIdGenerator$GT$12cid_lifetime17h*
   .text._ZN125_$LT$quinn_proto..cid_generator..RandomConnectionIdGenerator$u20$as$u20$quinn_proto..cid_generator..ConnectionIdGenerator$GT$7cid_len17h*
   .text._ZN13nestgate_wire14decode_message17h*
+  .text._ZN13nestgate_wire6record12split_record17h*
   .text._ZN13nestgate_wire6record13encode_record17h*
   .text._ZN13postcard_core2de15try_take_varint17h*
+  .text._ZN140_$LT$alloc..collections..vec_deque..VecDeque$LT$T$C$A$GT$$u20$as$u20$alloc..collections..vec_deque..spec_extend..SpecExtend$LT$T$C$I$GT$$GT$11spec_extend17h*
   .text._ZN14nestgate_proxy10congestion10controller14PathController15get_send_limits17h*
   .text._ZN14nestgate_proxy10congestion3law12compute_rate17h*
   .text._ZN14nestgate_proxy10congestion5pacer5Pacer11record_sent17h*
@@ -1650,112 +1816,154 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy10congestion5pacer5Pacer15record_reported17h*
   .text._ZN14nestgate_proxy10congestion5pacer5Pacer6refill17h*
   .text._ZN14nestgate_proxy10congestion5pacer5Pacer9get_burst17h*
+  .text._ZN14nestgate_proxy10redundancy18encode_chunk_frame17h*
+  .text._ZN14nestgate_proxy10redundancy5Frame6encode17h*
   .text._ZN14nestgate_proxy10redundancy8Original8take_due17h*
-  .text._ZN14nestgate_proxy10redundancy9CopyQueue16take_last_repeat17h*
+  .text._ZN14nestgate_proxy10redundancy9CopyQueue14remove_expired17h*
+  .text._ZN14nestgate_proxy10redundancy9CopyQueue15record_datagram17h*
   .text._ZN14nestgate_proxy10redundancy9CopyQueue4push17h*
   .text._ZN14nestgate_proxy13retransmitter18ChunkRetransmitter9poll_copy17h*
   .text._ZN14nestgate_proxy4flow11send_buffer10SendBuffer10copy_range17h*
   .text._ZN14nestgate_proxy4flow11send_buffer10SendBuffer11acknowledge17h*
   .text._ZN14nestgate_proxy4flow11send_buffer10SendBuffer11mark_unsent17h*
-  .text._ZN14nestgate_proxy4flow11send_buffer10SendBuffer6append17h*
+  .text._ZN14nestgate_proxy4flow11send_buffer10SendBuffer11take_unsent17h*
+  .text._ZN14nestgate_proxy4flow11send_buffer10SendBuffer13read_withheld17h*
+  .text._ZN14nestgate_proxy4flow5table10coalescing56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$10is_one_way17h*
   .text._ZN14nestgate_proxy4flow5table10coalescing56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$16release_deferred17h*
   .text._ZN14nestgate_proxy4flow5table11round_robin56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$18find_sendable_flow17h*
+  .text._ZN14nestgate_proxy4flow5table4send56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$13finish_stream17h*
+  .text._ZN14nestgate_proxy4flow5table4send56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$17write_stream_from17h*
+  .text._ZN14nestgate_proxy4flow5table4send56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$22is_finish_acknowledged17h*
   .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$11wake_writer17h*
   .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$12apply_window17h*
+  .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$19get_window_capacity17h*
   .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$19poll_write_capacity17h*
   .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$22get_socket_buffer_size17h*
   .text._ZN14nestgate_proxy4flow5table7control56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$12send_control17h*
   .text._ZN14nestgate_proxy4flow5table7control56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$17announce_delivery17h*
+  .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$11peek_stream17h*
+  .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$14consume_stream17h*
+  .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$14receive_chunks17h*
+  .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$15release_packets17h*
+  .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$16confirm_delivery17h*
+  .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$9add_chunk17h*
+  .text._ZN14nestgate_proxy4flow5table8datagram56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$19set_datagram_handle17h*
+  .text._ZN14nestgate_proxy4flow5table8datagram56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$20update_datagram_flow17h*
+  .text._ZN14nestgate_proxy4flow5table8datagram56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$24record_datagram_activity17h*
+  .text._ZN14nestgate_proxy4flow5table8deferral56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$15release_opening17h*
+  .text._ZN14nestgate_proxy4flow5table8deferral56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$23release_urgent_openings17h*
+  .text._ZN14nestgate_proxy4flow5table8shedding56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$16set_shed_classes17h*
   .text._ZN14nestgate_proxy4flow5table9FlowTable11accept_flow17h*
-  .text._ZN14nestgate_proxy4flow5table9FlowTable11peek_stream17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable11get_summary17h*
   .text._ZN14nestgate_proxy4flow5table9FlowTable11remove_flow17h*
   .text._ZN14nestgate_proxy4flow5table9FlowTable11set_profile17h*
-  .text._ZN14nestgate_proxy4flow5table9FlowTable12write_stream17h*
-  .text._ZN14nestgate_proxy4flow5table9FlowTable13finish_stream17h*
-  .text._ZN14nestgate_proxy4flow5table9FlowTable13receive_chunk17h*
-  .text._ZN14nestgate_proxy4flow5table9FlowTable14consume_stream17h*
   .text._ZN14nestgate_proxy4flow5table9FlowTable14get_stream_mut17h*
-  .text._ZN14nestgate_proxy4flow5table9FlowTable15run_maintenance17h*
-  .text._ZN14nestgate_proxy4flow5table9FlowTable16confirm_delivery17h*
+  .text._ZN14nestgate_proxy4flow5table9FlowTable3new17h*
   .text._ZN14nestgate_proxy4flow5table9FlowTable9get_class17h*
   .text._ZN14nestgate_proxy4flow5table9FlowTable9open_flow17h*
-  .text._ZN14nestgate_proxy4flow5table9isolation56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$10set_budget17h*
   .text._ZN14nestgate_proxy4flow5table9isolation56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$13measure_usage17h*
   .text._ZN14nestgate_proxy4flow5table9isolation56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$14enforce_limits17h*
+  .text._ZN14nestgate_proxy4flow5table9isolation56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$18add_buffered_bytes17h*
+  .text._ZN14nestgate_proxy4flow6budget11Reservation20set_evictable_memory17h*
+  .text._ZN14nestgate_proxy4flow6stream6Stream7consume17h*
   .text._ZN14nestgate_proxy4flow6stream6Stream7receive17h*
-  .text._ZN14nestgate_proxy4flow6stream6Stream7receive28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN14nestgate_proxy4flow8readable13ReadableBytes10get_slices17h*
+  .text._ZN14nestgate_proxy4flow8readable13ReadableBytes15release_packets17h*
   .text._ZN14nestgate_proxy4quic10connection14QuicConnection11poll_packet17h*
   .text._ZN14nestgate_proxy4quic10connection14QuicConnection14handle_timeout17h*
   .text._ZN14nestgate_proxy4quic10connection6config20make_endpoint_config6CONFIG28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN14nestgate_proxy4quic10connection6config21make_transport_config17h*
   .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet10get_usable17h*
   .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet11resume_path17h*
-  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet13adjust_routes17h*
-  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet13make_settings17h*
-  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet15run_maintenance17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet12has_subflows17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet15start_handshake17h*
   .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet16find_alternative17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet17has_overdue_chunk17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet21get_sealed_packet_mut17h*
+  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet7get_rtt17h*
   .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet9iter_slot17h*
+  .text._ZN14nestgate_proxy4quic16segmented_packet15SegmentedPacket3new17h*
   .text._ZN14nestgate_proxy4quic18handshake_repeater17HandshakeRepeater11poll_packet17h*
   .text._ZN14nestgate_proxy4quic18handshake_repeater17HandshakeRepeater15record_datagram17h*
   .text._ZN14nestgate_proxy4quic3tls11Credentials3new17h*
   .text._ZN14nestgate_proxy4quic3tls17encode_public_key17h*
+  .text._ZN14nestgate_proxy4quic7segment13SegmentJoiner14remove_expired17h*
   .text._ZN14nestgate_proxy4quic7segment13SegmentJoiner6insert17h*
-  .text._ZN14nestgate_proxy4quic7segment15SegmentedPacket3new17h*
   .text._ZN14nestgate_proxy4quic7subflow7Subflow11open_stream17h*
   .text._ZN14nestgate_proxy4quic7subflow7Subflow11read_stream28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN14nestgate_proxy4quic7subflow7Subflow11send_direct17h*
+  .text._ZN14nestgate_proxy4quic7subflow7Subflow11send_report17h*
   .text._ZN14nestgate_proxy4quic7subflow7Subflow13send_datagram17h*
+  .text._ZN14nestgate_proxy4quic7subflow7Subflow20needs_loss_detection17h*
   .text._ZN14nestgate_proxy4quic7subflow7Subflow3new17h*
   .text._ZN14nestgate_proxy4quic8recovery10ProbeTimer8back_off17h*
   .text._ZN14nestgate_proxy4quic8recovery15ReceivedPackets15count_lost_gaps17h*
-  .text._ZN14nestgate_proxy7session12queue_budget50_$LT$impl$u20$nestgate_proxy..session..Session$GT$21measure_packet_queues17h*
+  .text._ZN14nestgate_proxy6routed11RoutedQueue16find_sparse_flow17h*
   .text._ZN14nestgate_proxy7session12queue_budget50_$LT$impl$u20$nestgate_proxy..session..Session$GT$22release_spare_capacity17h*
-  .text._ZN14nestgate_proxy7session14early_datagram50_$LT$impl$u20$nestgate_proxy..session..Session$GT$15handle_datagram17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$10send_probe17h*
-  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$12measure_loss17h*
-  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$16update_hub_state17h*
+  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$11set_standby17h*
+  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$12handle_probe17h*
+  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$16handle_suspicion17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$17queue_hub_message17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$19get_end_to_end_loss17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$23is_confirmation_overdue17h*
+  .text._ZN14nestgate_proxy7session4send26release_spare_send_buffers17h*
+  .text._ZN14nestgate_proxy7session4send50_$LT$impl$u20$nestgate_proxy..session..Session$GT$13get_send_time17h*
+  .text._ZN14nestgate_proxy7session4send50_$LT$impl$u20$nestgate_proxy..session..Session$GT$15has_urgent_data17h*
+  .text._ZN14nestgate_proxy7session4send50_$LT$impl$u20$nestgate_proxy..session..Session$GT$17write_stream_from17h*
+  .text._ZN14nestgate_proxy7session4send50_$LT$impl$u20$nestgate_proxy..session..Session$GT$18get_scheduler_time17h*
   .text._ZN14nestgate_proxy7session4turn50_$LT$impl$u20$nestgate_proxy..session..Session$GT$13get_turn_time17h*
-  .text._ZN14nestgate_proxy7session4turn50_$LT$impl$u20$nestgate_proxy..session..Session$GT$15has_urgent_data17h*
-  .text._ZN14nestgate_proxy7session6report50_$LT$impl$u20$nestgate_proxy..session..Session$GT$11send_report17h*
+  .text._ZN14nestgate_proxy7session4turn50_$LT$impl$u20$nestgate_proxy..session..Session$GT$8run_turn17h*
+  .text._ZN14nestgate_proxy7session6report50_$LT$impl$u20$nestgate_proxy..session..Session$GT$13handle_report17h*
+  .text._ZN14nestgate_proxy7session6routed50_$LT$impl$u20$nestgate_proxy..session..Session$GT$26report_unconfirmed_packets17h*
   .text._ZN14nestgate_proxy7session7Session10poll_event17h*
   .text._ZN14nestgate_proxy7session7Session10set_routes17h*
   .text._ZN14nestgate_proxy7session7Session12add_counters17h*
+  .text._ZN14nestgate_proxy7session7Session12handle_pause17h*
   .text._ZN14nestgate_proxy7session7Session12is_connected17h*
-  .text._ZN14nestgate_proxy7session7Session13handle_packet17h*
-  .text._ZN14nestgate_proxy7session7Session13handle_signal17h*
-  .text._ZN14nestgate_proxy7session7Session13send_datagram17h*
   .text._ZN14nestgate_proxy7session7Session14set_attachment17h*
-  .text._ZN14nestgate_proxy7session7Session16confirm_datagram17h*
-  .text._ZN14nestgate_proxy7session7Session19has_elastic_backlog17h*
+  .text._ZN14nestgate_proxy7session7Session16wake_pinned_path17h*
   .text._ZN14nestgate_proxy7session7Session3new17h*
-  .text._ZN14nestgate_proxy7session8activity50_$LT$impl$u20$nestgate_proxy..session..Session$GT$15update_activity17h*
+  .text._ZN14nestgate_proxy7session7receive50_$LT$impl$u20$nestgate_proxy..session..Session$GT$13handle_packet17h*
+  .text._ZN14nestgate_proxy7session7receive50_$LT$impl$u20$nestgate_proxy..session..Session$GT$15handle_incoming17h*
+  .text._ZN14nestgate_proxy7session7receive50_$LT$impl$u20$nestgate_proxy..session..Session$GT$19record_chunk_packet17h*
+  .text._ZN14nestgate_proxy7session7receive50_$LT$impl$u20$nestgate_proxy..session..Session$GT$22receive_priority_chunk17h*
+  .text._ZN14nestgate_proxy7session7signals50_$LT$impl$u20$nestgate_proxy..session..Session$GT$13handle_signal17h*
+  .text._ZN14nestgate_proxy7session7signals50_$LT$impl$u20$nestgate_proxy..session..Session$GT$19has_elastic_backlog17h*
   .text._ZN14nestgate_proxy7session8activity50_$LT$impl$u20$nestgate_proxy..session..Session$GT$21has_unconfirmed_bytes17h*
-  .text._ZN14nestgate_proxy7session9age_bound50_$LT$impl$u20$nestgate_proxy..session..Session$GT$17update_age_bounds17h*
   .text._ZN14nestgate_proxy7session9age_bound50_$LT$impl$u20$nestgate_proxy..session..Session$GT$20get_age_bound_source17h*
+  .text._ZN14nestgate_proxy7session9datagrams50_$LT$impl$u20$nestgate_proxy..session..Session$GT$13send_datagram17h*
+  .text._ZN14nestgate_proxy7session9datagrams50_$LT$impl$u20$nestgate_proxy..session..Session$GT$15handle_datagram17h*
+  .text._ZN14nestgate_proxy7session9datagrams50_$LT$impl$u20$nestgate_proxy..session..Session$GT$16receive_datagram17h*
+  .text._ZN14nestgate_proxy7session9datagrams50_$LT$impl$u20$nestgate_proxy..session..Session$GT$20handle_direct_packet17h*
+  .text._ZN14nestgate_proxy7session9datagrams50_$LT$impl$u20$nestgate_proxy..session..Session$GT$23release_early_datagrams17h*
   .text._ZN14nestgate_proxy8datagram14DatagramSender13expire_queued17h*
-  .text._ZN14nestgate_proxy8datagram14DatagramSender14handle_timeout17h*
-  .text._ZN14nestgate_proxy8datagram14DatagramSender7resolve17h*
   .text._ZN14nestgate_proxy8datagram14DatagramSender9pop_frame17h*
-  .text._ZN14nestgate_proxy8datagram14DatagramSender9pop_frame28_$u7b$$u7b$closure$u7d$$u7d$17h*
-  .text._ZN14nestgate_proxy9scheduler10PathSender19update_class_shares17h*
+  .text._ZN14nestgate_proxy8datagram5flows13DatagramFlows11remove_flow17h*
+  .text._ZN14nestgate_proxy8datagram5flows13DatagramFlows12search_index17h*
+  .text._ZN14nestgate_proxy8datagram5flows13DatagramFlows4find17h*
+  .text._ZN14nestgate_proxy8datagram5queue9FairQueue12push_to_flow17h*
+  .text._ZN14nestgate_proxy8datagram8Outcomes6record17h*
+  .text._ZN14nestgate_proxy8datagram8receiver10ReceiptLog13take_receipts17h*
+  .text._ZN14nestgate_proxy8datagram8receiver10ReceiptLog6record17h*
   .text._ZN14nestgate_proxy9scheduler11fill_packet17h*
   .text._ZN14nestgate_proxy9scheduler12chunk_writer11ChunkWriter12for_datagram17h*
   .text._ZN14nestgate_proxy9scheduler12chunk_writer11ChunkWriter6finish17h*
   .text._ZN14nestgate_proxy9scheduler12chunk_writer11ChunkWriter9add_chunk17h*
   .text._ZN14nestgate_proxy9scheduler15session_limiter14SessionLimiter11record_sent17h*
   .text._ZN14nestgate_proxy9scheduler15session_limiter14SessionLimiter14is_single_path17h*
+  .text._ZN14nestgate_proxy9scheduler15session_limiter14SessionLimiter15get_packet_rate17h*
+  .text._ZN14nestgate_proxy9scheduler6copies15HandshakeRelays13find_copy_hub17h*
   .text._ZN3std4sync4once4Once15call_once_force28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$3fmt17h*
   .text._ZN4core3ops8function6FnOnce9call_once17h*
   .text._ZN4core3ptr106drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$nestgate_proxy..datagram..queue..Entry$GT$$GT$17h*
   .text._ZN4core3ptr112drop_in_place$LT$core..option..Option$LT$alloc..boxed..Box$LT$nestgate_proxy..quic..subflow..Subflow$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr56drop_in_place$LT$nestgate_proxy..event..SessionEvent$GT$17h*
   .text._ZN4core3ptr57drop_in_place$LT$nestgate_proxy..flow..stream..Stream$GT$17h*
+  .text._ZN4core3ptr62drop_in_place$LT$nestgate_proxy..flow..budget..Reservation$GT$17h*
   .text._ZN4core3ptr65drop_in_place$LT$nestgate_proxy..quic..segment..PartialPacket$GT$17h*
   .text._ZN4core3ptr67drop_in_place$LT$nestgate_proxy..flow..reassembler..Reassembler$GT$17h*
-  .text._ZN4core3ptr79drop_in_place$LT$alloc..boxed..Box$LT$nestgate_proxy..flow..table..Flow$GT$$GT$17h*
-  .text._ZN4core4iter6traits8iterator8Iterator8try_fold17h*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$3get17h*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$5range17h*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
@@ -1769,6 +1977,7 @@ SECTIONS { .text.shop : {
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc11collections5btree6search91_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$BorrowType$C$K$C$V$C$Type$GT$$GT$14find_key_index17h*
   .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$10insert_mut17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$13push_back_mut17h*
   .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
   .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$8contains17h*
   .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$9wrap_copy17h*
@@ -1777,12 +1986,15 @@ SECTIONS { .text.shop : {
   .text._ZN61_$LT$$u5b$V$u5d$$u20$as$u20$alloc..slice..Concat$LT$T$GT$$GT$6concat17h*
   .text._ZN6rustls6verify18ServerCertVerifier18root_hint_subjects17h*
   .text._ZN74_$LT$quinn_proto..varint..VarInt$u20$as$u20$quinn_proto..coding..Codec$GT$6decode17h*
+  .text._ZN76_$LT$nestgate_proxy..event..SessionEvent$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
   .text._ZN8chacha203rng91_$LT$impl$u20$rand_core..block..Generator$u20$for$u20$chacha20..ChaChaCore$LT$R$C$V$GT$$GT$8generate17h*
   .text._ZN8chacha208backends4avx29rng_inner17h*
   .text._ZN91_$LT$nestgate_proxy..quic..tls..PinnedKey$u20$as$u20$rustls..verify..ClientCertVerifier$GT$22verify_tls13_signature17h*
   .text._ZN91_$LT$nestgate_proxy..quic..tls..PinnedKey$u20$as$u20$rustls..verify..ClientCertVerifier$GT$24supported_verify_schemes17h*
   .text._ZN91_$LT$nestgate_proxy..quic..tls..PinnedKey$u20$as$u20$rustls..verify..ServerCertVerifier$GT$18verify_server_cert17h*
+  .text._ZN97_$LT$nestgate_proxy..quic..segmented_packet..SegmentedPacket$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN9hashbrown3raw13RawTableInner22fallible_with_capacity17h*
+  .text.unlikely._ZN3std3sys12thread_local6native4lazy20Storage$LT$T$C$D$GT$16get_or_init_slow17h*
   .text.unlikely._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
   .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
@@ -1790,7 +2002,8 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.nestgate_runtime.*(
-  .text._RNvMNtCsgEmfK2I1SDS_4core4timeNtB2_8Duration13from_secs_f64
+  .text._RNvMNtCsgEmfK2I1SDS_4core4timeNtB2_8Duration13from_secs_f64*
+  .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker10disconnect
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker10unregister
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker6notify
   .text._RNvMs0_NtNtNtCsjrHSEGnQ3l9_3std4sync4mpmc5wakerNtB5_9SyncWaker8register
@@ -1799,8 +2012,12 @@ SECTIONS { .text.shop : {
   .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str
   .text._RNvXs_NtNtCsgEmfK2I1SDS_4core3str7patternNtB4_12CharSearcherNtB4_8Searcher10next_match
   .text._RNvXsq_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt7Display3fmt
+  .text._RNvXst_NtNtCsgEmfK2I1SDS_4core3str7patternReNtB5_7Pattern15is_contained_in
   .text._RNvXsv_NtNtCsgEmfK2I1SDS_4core3str7patternNtB5_11StrSearcherNtB5_8Searcher10next_match
   .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN102_$LT$core..iter..adapters..map..Map$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
+  .text._ZN104_$LT$core..iter..adapters..cloned..Cloned$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN104_$LT$core..iter..adapters..copied..Copied$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN105_$LT$serde..private..ser..FlatMapSerializeStruct$LT$M$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
   .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN106_$LT$core..iter..adapters..chain..Chain$LT$A$C$B$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
@@ -1809,28 +2026,41 @@ SECTIONS { .text.shop : {
   .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN10etherparse3net11ipv4_header10Ipv4Header26write_ipv4_header_internal17h*
   .text._ZN10serde_core3ser12SerializeMap15serialize_entry17h*
+  .text._ZN10serde_core3ser5impls75_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$std..path..PathBuf$GT$9serialize17h*
+  .text._ZN10serde_core3ser5impls81_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$9serialize17h*
+  .text._ZN10serde_core3ser5impls83_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$core..net..ip_addr..IpAddr$GT$9serialize17h*
+  .text._ZN10serde_core3ser5impls86_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$core..option..Option$LT$T$GT$$GT$9serialize17h*
+  .text._ZN10serde_core3ser5impls91_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$core..net..socket_addr..SocketAddr$GT$9serialize17h*
   .text._ZN10serde_json3ser27format_escaped_str_contents17h*
+  .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
   .text._ZN114_$LT$alloc..collections..btree..set..Difference$LT$T$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN115_$LT$core..panic..unwind_safe..AssertUnwindSafe$LT$F$GT$$u20$as$u20$core..ops..function..FnOnce$LT$$LP$$RP$$GT$$GT$9call_once17h*
+  .text._ZN116_$LT$core..iter..adapters..flatten..FlattenCompat$LT$I$C$U$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$8try_fold7flatten28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN13nestgate_wire10identifier1_89_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..Class$GT$9serialize17h*
+  .text._ZN13nestgate_wire10identifier1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..LinkKind$GT$9serialize17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor17supervise_workers17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor3new17h*
   .text._ZN16nestgate_runtime10supervisor5rules16announce_version17h*
+  .text._ZN16nestgate_runtime10supervisor5rules58_$LT$impl$u20$nestgate_runtime..supervisor..Supervisor$GT$16update_due_rules17h*
+  .text._ZN16nestgate_runtime10supervisor5rules58_$LT$impl$u20$nestgate_runtime..supervisor..Supervisor$GT$21gate_acknowledgements17h*
   .text._ZN16nestgate_runtime10supervisor6memory19start_memory_thread28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor7monitor7Monitor5start17h*
   .text._ZN16nestgate_runtime10supervisor7monitor7Monitor5start28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor8versions10VersionLog14forward_notice17h*
+  .text._ZN16nestgate_runtime10supervisor8versions10VersionLog16set_rule_version17h*
   .text._ZN16nestgate_runtime10supervisor8versions10VersionLog3new17h*
   .text._ZN16nestgate_runtime11diagnostics6server23start_diagnostic_server17h*
   .text._ZN16nestgate_runtime11time_budget10TimeBudget10start_unit17h*
   .text._ZN16nestgate_runtime12reverse_path12read_setting28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime12reverse_path17ReversePathFilter20loosen_device_filter17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets11count_drops17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets11record_poll17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets16check_interfaces17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets5flush17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets9has_input17h*
+  .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection12queue_packet17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection12update_meter17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection3new17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls10connection12read_records17h*
@@ -1843,36 +2073,61 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime13tunnel_socket8Endpoint13create_socket17h*
   .text._ZN16nestgate_runtime13tunnel_socket8Endpoint4open17h*
   .text._ZN16nestgate_runtime14standard_error19start_writer_thread17h*
+  .text._ZN16nestgate_runtime14stored_uplinks15list_interfaces17h*
+  .text._ZN16nestgate_runtime14stored_uplinks20load_uplink_settings17h*
   .text._ZN16nestgate_runtime15service_manager22notify_service_manager17h*
   .text._ZN16nestgate_runtime4edge10tcp_packet11parse_tuple17h*
   .text._ZN16nestgate_runtime4edge10tcp_packet9TcpPacket5parse17h*
   .text._ZN16nestgate_runtime4edge10udp_packet16build_udp_packet17h*
   .text._ZN16nestgate_runtime4edge11EdgeSockets13open_forwards17h*
   .text._ZN16nestgate_runtime4edge11EdgeSockets13open_listener17h*
+  .text._ZN16nestgate_runtime4edge11EdgeSockets16open_proxy_ports17h*
+  .text._ZN16nestgate_runtime4edge11EdgeSockets19assign_tcp_forwards17h*
+  .text._ZN16nestgate_runtime4edge11port_shares10PortShares11remove_flow17h*
+  .text._ZN16nestgate_runtime4edge11port_shares10PortShares14remove_expired17h*
+  .text._ZN16nestgate_runtime4edge11source_port16parse_port_range17h*
+  .text._ZN16nestgate_runtime4edge11source_port20read_ephemeral_ports17h*
   .text._ZN16nestgate_runtime4edge13SocketOptions15create_listener17h*
-  .text._ZN16nestgate_runtime4edge3raw10RawSockets13inject_packet17h*
+  .text._ZN16nestgate_runtime4edge14route_failover13RouteFailover14remove_expired17h*
+  .text._ZN16nestgate_runtime4edge15first_fragments14FirstFragments13record_packet17h*
   .text._ZN16nestgate_runtime4edge3raw10RawSockets13report_packet17h*
   .text._ZN16nestgate_runtime4edge3raw10RawSockets15report_datagram17h*
   .text._ZN16nestgate_runtime4edge3raw10RawSockets4open17h*
+  .text._ZN16nestgate_runtime4edge3raw14send_ip_packet17h*
   .text._ZN16nestgate_runtime4edge3raw15open_raw_socket17h*
   .text._ZN16nestgate_runtime4edge3raw15open_udp_socket17h*
+  .text._ZN16nestgate_runtime4edge3raw20build_quoted_headers17h*
+  .text._ZN16nestgate_runtime4edge3syn8SynTable14prepare_answer17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable18complete_handshake17h*
   .text._ZN16nestgate_runtime4edge3syn8SynTable7release17h*
   .text._ZN16nestgate_runtime4edge3tcp8TcpProxy10is_proxied17h*
   .text._ZN16nestgate_runtime4edge3tcp8TcpProxy11answer_syns17h*
   .text._ZN16nestgate_runtime4edge3tcp8TcpProxy12poll_timeout17h*
+  .text._ZN16nestgate_runtime4edge3tun15read_drop_count17h*
   .text._ZN16nestgate_runtime4edge3tun9TunDevice11read_packet17h*
   .text._ZN16nestgate_runtime4edge3tun9TunDevice14restore_device17h*
+  .text._ZN16nestgate_runtime4edge3tun9TunDevice15count_new_drops17h*
+  .text._ZN16nestgate_runtime4edge3tun9TunDevice15start_iteration17h*
   .text._ZN16nestgate_runtime4edge3tun9TunDevice4open17h*
-  .text._ZN16nestgate_runtime4edge6stream22set_tcp_receive_buffer17h*
+  .text._ZN16nestgate_runtime4edge6stream14receive_buffer11lock_buffer17h*
+  .text._ZN16nestgate_runtime4edge6stream14receive_buffer13ReceiveBuffer16compact_segments17h*
+  .text._ZN16nestgate_runtime4edge6stream14receive_buffer13ReceiveBuffer6resize17h*
+  .text._ZN16nestgate_runtime4edge6stream14receive_buffer13unlock_buffer17h*
+  .text._ZN16nestgate_runtime4edge6stream14receive_buffer17set_buffer_option17h*
+  .text._ZN16nestgate_runtime4edge6stream14receive_buffer18limit_window_scale17h*
   .text._ZN16nestgate_runtime4edge6stream23configure_stream_socket17h*
-  .text._ZN16nestgate_runtime4edge6stream6Stream14plan_next_read17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams13schedule_flow17h*
+  .text._ZN16nestgate_runtime4edge6stream7Streams15insert_accepted17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams15schedule_stream17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams21resize_receive_buffer17h*
+  .text._ZN16nestgate_runtime4edge6stream7Streams23blocks_port_after_close17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams5close17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams6insert17h*
+  .text._ZN16nestgate_runtime4edge6stream7Streams9arm_timer17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams9set_ready17h*
+  .text._ZN16nestgate_runtime4edge6stream7transit12TransitTable10add_stream17h*
+  .text._ZN16nestgate_runtime4edge6stream7transit12TransitTable14remove_expired17h*
+  .text._ZN16nestgate_runtime4edge6stream7transit12TransitTable20remove_oldest_closed17h*
   .text._ZN16nestgate_runtime4edge8datagram14write_datagram17h*
   .text._ZN16nestgate_runtime4edge8datagram25configure_datagram_socket17h*
   .text._ZN16nestgate_runtime4edge8datagram7receive61_$LT$impl$u20$nestgate_runtime..edge..datagram..Datagrams$GT$18queue_for_dispatch17h*
@@ -1880,18 +2135,25 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams11insert_flow17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams11report_loss17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams13insert_socket17h*
+  .text._ZN16nestgate_runtime4edge8datagram9Datagrams14order_datagram17h*
+  .text._ZN16nestgate_runtime4edge8datagram9Datagrams14record_arrival17h*
+  .text._ZN16nestgate_runtime4edge8datagram9Datagrams19open_named_listener17h*
+  .text._ZN16nestgate_runtime4edge8datagram9Datagrams20enable_video_sockets17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams22close_lingering_socket17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams5close17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams9find_flow17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams9set_ready17h*
-  .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$20can_belong_elsewhere17h*
   .text._ZN16nestgate_runtime4edge8flow_log7FlowLog18record_closed_flow17h*
+  .text._ZN16nestgate_runtime4edge8listener12open_sockets17h*
   .text._ZN16nestgate_runtime4edge8listener8Listener17accept_connection17h*
   .text._ZN16nestgate_runtime4edge8neighbor9Neighbors11is_resolved17h*
   .text._ZN16nestgate_runtime4edge8neighbor9Neighbors11query_route17h*
   .text._ZN16nestgate_runtime4edge8neighbor9Neighbors12query_kernel17h*
+  .text._ZN16nestgate_runtime4edge8neighbor9Neighbors14handle_changes17h*
+  .text._ZN16nestgate_runtime4edge8neighbor9Neighbors4open17h*
   .text._ZN16nestgate_runtime5admin14SnapshotSource16collect_snapshot17h*
   .text._ZN16nestgate_runtime5admin14SnapshotSource16collect_statuses17h*
+  .text._ZN16nestgate_runtime5admin15connected_shops14ConnectedShops4open17h*
   .text._ZN16nestgate_runtime5admin7address10check_peer17h*
   .text._ZN16nestgate_runtime5admin7address14connect_stream17h*
   .text._ZN16nestgate_runtime5admin7address8Fallback3new17h*
@@ -1902,18 +2164,15 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime5clock5Timer3arm17h*
   .text._ZN16nestgate_runtime5clock8get_time17h*
   .text._ZN16nestgate_runtime5clock9WallClock11detect_step17h*
-  .text._ZN16nestgate_runtime5cycle15WakeupModerator14get_batch_time17h*
-  .text._ZN16nestgate_runtime5cycle15WakeupModerator14get_sleep_time17h*
-  .text._ZN16nestgate_runtime5cycle15WakeupModerator20sleep_for_time_slice17h*
-  .text._ZN16nestgate_runtime5cycle15WakeupModerator5start17h*
-  .text._ZN16nestgate_runtime5cycle15WakeupModerator8end_work17h*
-  .text._ZN16nestgate_runtime5cycle15WakeupModerator9is_loaded17h*
-  .text._ZN16nestgate_runtime5cycle4Ramp8get_time17h*
+  .text._ZN16nestgate_runtime5usage11UsageRecord9add_bytes17h*
+  .text._ZN16nestgate_runtime5usage12HostCounters12find_reading17h*
   .text._ZN16nestgate_runtime5usage5Usage12get_readings17h*
   .text._ZN16nestgate_runtime6health6Health12record_check17h*
   .text._ZN16nestgate_runtime6health6Health13list_problems17h*
   .text._ZN16nestgate_runtime6socket10set_option17h*
   .text._ZN16nestgate_runtime6socket16set_buffer_sizes17h*
+  .text._ZN16nestgate_runtime6socket17get_unread_length17h*
+  .text._ZN16nestgate_runtime6socket17is_at_urgent_mark17h*
   .text._ZN16nestgate_runtime6socket25get_unacknowledged_length17h*
   .text._ZN16nestgate_runtime6socket5batch12ReceiveBatch7receive17h*
   .text._ZN16nestgate_runtime6socket5batch12parse_header17h*
@@ -1929,32 +2188,70 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime7gateway6budget13create_budget17h*
   .text._ZN16nestgate_runtime7netlink11RouteSocket12send_request17h*
   .text._ZN16nestgate_runtime7netlink16exchange_message17h*
-  .text._ZN16nestgate_runtime7netlink7Monitor12take_changes17h*
+  .text._ZN16nestgate_runtime7netlink8nftables10build_name17h*
+  .text._ZN16nestgate_runtime7netlink8nftables14NftablesSocket15read_generation17h*
+  .text._ZN16nestgate_runtime7netlink8nftables14NftablesSocket9is_absent17h*
+  .text._ZN16nestgate_runtime7netlink8nftables14NftablesSocket9list_sets17h*
+  .text._ZN16nestgate_runtime7netlink8nftables9TableName13build_request17h*
+  .text._ZN16nestgate_runtime7netlink8nftables9TableName15matches_message17h*
+  .text._ZN16nestgate_runtime7netlink9conntrack15ConntrackSocket14send_deletions17h*
   .text._ZN16nestgate_runtime7uplinks11ShopUplinks10save_state17h*
   .text._ZN16nestgate_runtime7uplinks11ShopUplinks12report_usage17h*
   .text._ZN16nestgate_runtime7uplinks11ShopUplinks13list_bindings17h*
   .text._ZN16nestgate_runtime7uplinks11ShopUplinks13update_counts17h*
   .text._ZN16nestgate_runtime7uplinks11ShopUplinks5start17h*
-  .text._ZN16nestgate_runtime7uplinks15list_interfaces17h*
-  .text._ZN16nestgate_runtime7uplinks20load_uplink_settings17h*
+  .text._ZN16nestgate_runtime8handover11descriptors23bind_beside_predecessor17h*
   .text._ZN16nestgate_runtime8rollback13RollbackState4load17h*
+  .text._ZN16nestgate_runtime9cpu_quota18start_quota_thread28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime9event_log8EventLog13record_events17h*
-  .text._ZN16nestgate_runtime9intercept10RuleInputs12save_profile17h*
   .text._ZN16nestgate_runtime9intercept10RuleInputs4load17h*
+  .text._ZN16nestgate_runtime9intercept10state_file10write_file17h*
+  .text._ZN16nestgate_runtime9intercept10state_file9StateFile10poll_saved17h*
+  .text._ZN16nestgate_runtime9intercept11transaction17check_transaction17h*
   .text._ZN16nestgate_runtime9intercept12Interception12update_rules17h*
-  .text._ZN16nestgate_runtime9intercept12Interception19update_access_rules17h*
-  .text._ZN16nestgate_runtime9intercept15is_table_absent17h*
-  .text._ZN16nestgate_runtime9intercept15run_transaction17h*
-  .text._ZN16nestgate_runtime9intercept21watch_table_deletions28_$u7b$$u7b$closure$u7d$$u7d$17h*
-  .text._ZN16nestgate_runtime9intercept5guard23disable_icmp_host_limit17h*
-  .text._ZN16nestgate_runtime9intercept6access11LocalAccess11set_routing17h*
+  .text._ZN16nestgate_runtime9intercept12Interception16update_lan_rules17h*
+  .text._ZN16nestgate_runtime9intercept12Interception19install_first_rules17h*
+  .text._ZN16nestgate_runtime9intercept12guard_config11GuardConfig8for_shop17h*
+  .text._ZN16nestgate_runtime9intercept12guard_config11GuardConfig9save_copy17h*
+  .text._ZN16nestgate_runtime9intercept12translations19InterceptedPrefixes3new17h*
+  .text._ZN16nestgate_runtime9intercept13input_barrier62_$LT$impl$u20$nestgate_runtime..intercept..lan..LanRouting$GT$17add_input_barrier17h*
+  .text._ZN16nestgate_runtime9intercept13kernel_tables12read_setting17h*
+  .text._ZN16nestgate_runtime9intercept13kernel_tables16find_table_fault17h*
+  .text._ZN16nestgate_runtime9intercept13kernel_tables20read_conntrack_usage17h*
+  .text._ZN16nestgate_runtime9intercept13kernel_tables20read_neighbor_usages17h*
+  .text._ZN16nestgate_runtime9intercept13table_monitor10hash_table17h*
+  .text._ZN16nestgate_runtime9intercept13table_monitor12TableMonitor11take_damage17h*
+  .text._ZN16nestgate_runtime9intercept13table_monitor12TableMonitor15run_transaction17h*
+  .text._ZN16nestgate_runtime9intercept13table_monitor12TableMonitor15run_transaction28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime9intercept13table_monitor12TableMonitor18read_notifications17h*
+  .text._ZN16nestgate_runtime9intercept13table_monitor15is_table_change17h*
+  .text._ZN16nestgate_runtime9intercept13table_monitor21watch_table_deletions28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime9intercept13table_monitor21watch_table_deletions28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime9intercept16conntrack_shares12start_thread28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN16nestgate_runtime9intercept3lan10LanRouting13add_exemption17h*
+  .text._ZN16nestgate_runtime9intercept3lan10LanRouting15for_containment17h*
+  .text._ZN16nestgate_runtime9intercept3lan10LanRouting20add_forwarding_block17h*
+  .text._ZN16nestgate_runtime9intercept3lan10LanRouting7install17h*
+  .text._ZN16nestgate_runtime9intercept3lan19compute_access_mark17h*
+  .text._ZN16nestgate_runtime9intercept3lan19find_confirmed_mark17h*
+  .text._ZN16nestgate_runtime9intercept3lan21LanInstaller$LT$F$GT$13install_table17h*
+  .text._ZN16nestgate_runtime9intercept5guard21write_kernel_settings17h*
+  .text._ZN16nestgate_runtime9intercept6access10named_sets19build_set_deletions17h*
   .text._ZN16nestgate_runtime9intercept6access11LocalAccess3new17h*
-  .text._ZN16nestgate_runtime9intercept6access11LocalAccess9allow_all17h*
+  .text._ZN16nestgate_runtime9intercept6access17build_transaction17h*
+  .text._ZN16nestgate_runtime9intercept6access20build_blocking_table17h*
+  .text._ZN16nestgate_runtime9intercept6limits10Capacities18build_transactions17h*
+  .text._ZN16nestgate_runtime9intercept6limits10Capacities6update17h*
+  .text._ZN16nestgate_runtime9intercept6limits4Rate18build_source_rules17h*
   .text._ZN16nestgate_runtime9intercept7routing11build_route17h*
   .text._ZN16nestgate_runtime9intercept7routing11build_rules17h*
   .text._ZN16nestgate_runtime9intercept7routing13RoutingTables10list_rules17h*
   .text._ZN16nestgate_runtime9intercept7routing13RoutingTables10set_routes17h*
   .text._ZN16nestgate_runtime9intercept7routing13RoutingTables11list_routes17h*
+  .text._ZN16nestgate_runtime9intercept7routing13RoutingTables13set_lan_rules17h*
+  .text._ZN16nestgate_runtime9intercept7routing13RoutingTables14list_lan_rules17h*
+  .text._ZN16nestgate_runtime9intercept7routing13RoutingTables20list_link_attributes17h*
+  .text._ZN16nestgate_runtime9intercept7routing17sort_for_addition17h*
   .text._ZN16nestgate_runtime9intercept7ruleset11build_chain17h*
   .text._ZN16nestgate_runtime9intercept7ruleset11build_guard17h*
   .text._ZN16nestgate_runtime9intercept7ruleset11build_table17h*
@@ -1963,21 +2260,37 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime9intercept7ruleset12build_update28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime9intercept7ruleset12format_names17h*
   .text._ZN16nestgate_runtime9intercept7ruleset12format_ports17h*
+  .text._ZN16nestgate_runtime9intercept7ruleset15build_set_flush17h*
   .text._ZN16nestgate_runtime9intercept7ruleset17build_containment17h*
+  .text._ZN16nestgate_runtime9intercept7ruleset18build_source_check17h*
+  .text._ZN16nestgate_runtime9intercept7ruleset20build_flow_set_chain17h*
+  .text._ZN16nestgate_runtime9intercept7ruleset21build_interface_check17h*
   .text._ZN16nestgate_runtime9intercept7ruleset23build_containment_chain17h*
+  .text._ZN16nestgate_runtime9intercept7ruleset23build_for_stray_packets17h*
   .text._ZN16nestgate_runtime9intercept7ruleset25build_for_tunnel_prefixes17h*
   .text._ZN16nestgate_runtime9intercept7ruleset6Family15format_prefixes17h*
   .text._ZN16nestgate_runtime9intercept7ruleset6Family9build_set17h*
-  .text._ZN16nestgate_runtime9intercept8breakout13enable_device17h*
   .text._ZN16nestgate_runtime9intercept8firewall15FirewallMonitor3new17h*
   .text._ZN16nestgate_runtime9intercept8firewall4Hook15list_conditions17h*
   .text._ZN16nestgate_runtime9intercept8prefixes17subtract_prefixes17h*
+  .text._ZN16nestgate_runtime9intercept8prefixes21list_private_prefixes17h*
   .text._ZN16nestgate_runtime9intercept8prefixes57_$LT$impl$u20$nestgate_runtime..intercept..RuleInputs$GT$10build_plan17h*
+  .text._ZN16nestgate_runtime9intercept8prefixes57_$LT$impl$u20$nestgate_runtime..intercept..RuleInputs$GT$15build_shop_plan17h*
   .text._ZN16nestgate_runtime9intercept8prefixes57_$LT$impl$u20$nestgate_runtime..intercept..RuleInputs$GT$17detect_interfaces17h*
+  .text._ZN16nestgate_runtime9intercept8prefixes57_$LT$impl$u20$nestgate_runtime..intercept..RuleInputs$GT$9load_plan17h*
   .text._ZN16nestgate_runtime9intercept8run_tool17h*
   .text._ZN16nestgate_runtime9log_queue17LogQueue$LT$T$GT$5start28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime9log_queue17LogQueue$LT$T$GT$8try_push17h*
   .text._ZN16nestgate_runtime9log_queue19LineWriter$LT$W$GT$11write_bytes17h*
+  .text._ZN16nestgate_runtime9moderator15WakeupModerator12scale_budget17h*
+  .text._ZN16nestgate_runtime9moderator15WakeupModerator14get_batch_time17h*
+  .text._ZN16nestgate_runtime9moderator15WakeupModerator14get_sleep_time17h*
+  .text._ZN16nestgate_runtime9moderator15WakeupModerator19admit_elastic_input17h*
+  .text._ZN16nestgate_runtime9moderator15WakeupModerator20sleep_for_time_slice17h*
+  .text._ZN16nestgate_runtime9moderator15WakeupModerator5start17h*
+  .text._ZN16nestgate_runtime9moderator15WakeupModerator8end_work17h*
+  .text._ZN16nestgate_runtime9moderator15WakeupModerator9is_loaded17h*
+  .text._ZN16nestgate_runtime9moderator4Ramp8get_time17h*
   .text._ZN16nestgate_runtime9residence13get_histogram17h*
   .text._ZN16nestgate_runtime9residence14record_arrival17h*
   .text._ZN16nestgate_runtime9residence17record_departures17h*
@@ -2003,72 +2316,111 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ops8function5FnMut8call_mut17h*
   .text._ZN4core3ops8function6FnOnce40call_once$u7b$$u7b$vtable.shim$u7d$$u7d$17h*
   .text._ZN4core3ops8function6FnOnce9call_once17h*
+  .text._ZN4core3ptr101drop_in_place$LT$alloc..vec..Vec$LT$netlink_packet_route..link..af_spec..unspec..AfSpecUnspec$GT$$GT$17h*
   .text._ZN4core3ptr106drop_in_place$LT$alloc..boxed..Box$LT$nestgate_runtime..tunnel_socket..tls..connection..Connection$GT$$GT$17h*
+  .text._ZN4core3ptr107drop_in_place$LT$$u5b$core..option..Option$LT$nestgate_policy..uplink..UplinkConfig$GT$$u3b$$u20$4$u5d$$GT$17h*
   .text._ZN4core3ptr108drop_in_place$LT$rustls..conn..ConnectionCommon$LT$rustls..client..client_conn..ClientConnectionData$GT$$GT$17h*
-  .text._ZN4core3ptr112drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$nestgate_runtime..intercept..routing..Route$GT$$GT$17h*
-  .text._ZN4core3ptr114drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$nestgate_runtime..intercept..routing..LanRule$GT$$GT$17h*
+  .text._ZN4core3ptr120drop_in_place$LT$std..sync..mpsc..Sender$LT$core..option..Option$LT$nestgate_wire..identifier..PolicyVersion$GT$$GT$$GT$17h*
   .text._ZN4core3ptr123drop_in_place$LT$netlink_packet_core..payload..NetlinkPayload$LT$netlink_packet_route..message..RouteNetlinkMessage$GT$$GT$17h*
   .text._ZN4core3ptr125drop_in_place$LT$core..result..Result$LT$std..thread..join_handle..JoinHandle$LT$$LP$$RP$$GT$$C$std..io..error..Error$GT$$GT$17h*
   .text._ZN4core3ptr134drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$nestgate_runtime..usage..InterfaceCounter$GT$$GT$17h*
-  .text._ZN4core3ptr153drop_in_place$LT$core..option..Option$LT$core..array..iter..IntoIter$LT$alloc..vec..Vec$LT$nestgate_runtime..event_log..LogLine$GT$$C$1_usize$GT$$GT$$GT$17h*
   .text._ZN4core3ptr154drop_in_place$LT$alloc..boxed..Box$LT$std..sync..mpmc..counter..Counter$LT$std..sync..mpmc..list..Channel$LT$nestgate_node..status..Status$GT$$GT$$GT$$GT$17h*
-  .text._ZN4core3ptr222drop_in_place$LT$core..iter..adapters..filter_map..FilterMap$LT$alloc..vec..into_iter..IntoIter$LT$netlink_packet_route..rule..message..RuleMessage$GT$$C$nestgate_runtime..intercept..routing..LanRule..parse_message$GT$$GT$17h*
+  .text._ZN4core3ptr164drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$alloc..collections..btree..set..BTreeSet$LT$$u5b$u8$u3b$$u20$6$u5d$$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr223drop_in_place$LT$core..iter..adapters..filter_map..FilterMap$LT$alloc..vec..into_iter..IntoIter$LT$netlink_packet_route..rule..message..RuleMessage$GT$$C$nestgate_runtime..intercept..lan_rule..LanRule..parse_message$GT$$GT$17h*
+  .text._ZN4core3ptr42drop_in_place$LT$std..io..error..Error$GT$17h*
   .text._ZN4core3ptr42drop_in_place$LT$std..process..Command$GT$17h*
-  .text._ZN4core3ptr45drop_in_place$LT$serde_json..error..Error$GT$17h*
   .text._ZN4core3ptr46drop_in_place$LT$nestgate_node..api..Event$GT$17h*
   .text._ZN4core3ptr50drop_in_place$LT$std..sync..mpmc..waker..Waker$GT$17h*
   .text._ZN4core3ptr517drop_in_place$LT$core..iter..adapters..flatten..FlatMap$LT$core..array..iter..IntoIter$LT$nestgate_runtime..intercept..firewall..Hook$C$2_usize$GT$$C$core..iter..adapters..map..Map$LT$core..iter..adapters..enumerate..Enumerate$LT$alloc..vec..into_iter..IntoIter$LT$alloc..string..String$GT$$GT$$C$nestgate_runtime..intercept..firewall..FirewallMonitor..new..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$nestgate_runtime..intercept..firewall..FirewallMonitor..new..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$17h*
   .text._ZN4core3ptr51drop_in_place$LT$rustls..vecbuf..ChunkVecBuffer$GT$17h*
   .text._ZN4core3ptr52drop_in_place$LT$nestgate_policy..document..Rule$GT$17h*
   .text._ZN4core3ptr54drop_in_place$LT$rustls..common_state..CommonState$GT$17h*
+  .text._ZN4core3ptr57drop_in_place$LT$nestgate_runtime..usage..UsageRecord$GT$17h*
+  .text._ZN4core3ptr59drop_in_place$LT$nestgate_node..uplinks..UplinkSettings$GT$17h*
+  .text._ZN4core3ptr60drop_in_place$LT$nestgate_control..config..GatewayConfig$GT$17h*
+  .text._ZN4core3ptr62drop_in_place$LT$nestgate_control..config..InterceptConfig$GT$17h*
+  .text._ZN4core3ptr65drop_in_place$LT$nestgate_runtime..intercept..lan..LanRouting$GT$17h*
   .text._ZN4core3ptr68drop_in_place$LT$nestgate_runtime..intercept..prefixes..RulePlan$GT$17h*
-  .text._ZN4core3ptr69drop_in_place$LT$nestgate_runtime..intercept..access..LocalAccess$GT$17h*
+  .text._ZN4core3ptr70drop_in_place$LT$nestgate_runtime..reverse_path..ReversePathFilter$GT$17h*
   .text._ZN4core3ptr71drop_in_place$LT$netlink_packet_route..message..RouteNetlinkMessage$GT$17h*
   .text._ZN4core3ptr72drop_in_place$LT$nestgate_runtime..intercept..interfaces..Interfaces$GT$17h*
   .text._ZN4core3ptr73drop_in_place$LT$netlink_packet_route..link..attribute..LinkAttribute$GT$17h*
+  .text._ZN4core3ptr75drop_in_place$LT$nestgate_runtime..intercept..guard_config..GuardConfig$GT$17h*
   .text._ZN4core3ptr75drop_in_place$LT$netlink_packet_route..route..attribute..RouteAttribute$GT$17h*
+  .text._ZN4core3ptr76drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$$RF$str$GT$$GT$17h*
+  .text._ZN4core3ptr79drop_in_place$LT$nestgate_runtime..intercept..access..named_sets..NamedSets$GT$17h*
   .text._ZN4core3ptr79drop_in_place$LT$netlink_packet_route..neighbour..message..NeighbourMessage$GT$17h*
   .text._ZN4core3ptr81drop_in_place$LT$core..result..Result$LT$$LP$$RP$$C$std..io..error..Error$GT$$GT$17h*
   .text._ZN4core3ptr84drop_in_place$LT$alloc..vec..Vec$LT$nestgate_runtime..tunnel_socket..Binding$GT$$GT$17h*
+  .text._ZN4core3ptr84drop_in_place$LT$alloc..vec..Vec$LT$netlink_packet_route..link..xdp..LinkXdp$GT$$GT$17h*
+  .text._ZN4core3ptr86drop_in_place$LT$$u5b$alloc..vec..Vec$LT$alloc..string..String$GT$$u3b$$u20$2$u5d$$GT$17h*
+  .text._ZN4core3ptr89drop_in_place$LT$alloc..vec..Vec$LT$netlink_packet_route..link..dpll_pin..DpllPin$GT$$GT$17h*
+  .text._ZN4core3ptr94drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$alloc..vec..Vec$LT$u8$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr94drop_in_place$LT$std..sync..mpsc..Sender$LT$nestgate_runtime..supervisor..Notification$GT$$GT$17h*
   .text._ZN4core3ptr96drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$u64$GT$$GT$17h*
+  .text._ZN4core3ptr97drop_in_place$LT$alloc..vec..Vec$LT$netlink_packet_route..link..devlink_port..DevlinkPort$GT$$GT$17h*
+  .text._ZN4core3ptr98drop_in_place$LT$alloc..vec..Vec$LT$netlink_packet_route..link..link_info..infos..LinkInfo$GT$$GT$17h*
   .text._ZN4core3str21_$LT$impl$u20$str$GT$12trim_matches17h*
+  .text._ZN4core3str21_$LT$impl$u20$str$GT$16trim_end_matches17h*
+  .text._ZN4core3str4iter22SplitInternal$LT$P$GT$9next_back17h*
   .text._ZN4core3str7pattern14TwoWaySearcher4next17h*
   .text._ZN4core4hash11BuildHasher8hash_one17h*
   .text._ZN4core4iter6traits8iterator8Iterator8try_fold17h*
+  .text._ZN4core4iter8adapters3map8map_fold28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN4core4iter8adapters7flatten17and_then_or_clear17h*
   .text._ZN4core5array25try_from_trusted_iterator17h*
   .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left17h*
+  .text._ZN4core5slice4sort6stable14driftsort_main17h*
+  .text._ZN4core5slice4sort6stable5drift4sort17h*
+  .text._ZN4core5slice4sort6stable9quicksort9quicksort17h*
   .text._ZN53_$LT$T$u20$as$u20$core..slice..cmp..SliceContains$GT$14slice_contains17h*
   .text._ZN54_$LT$ipnet..ipnet..IpNet$u20$as$u20$core..cmp..Ord$GT$3cmp17h*
+  .text._ZN5alloc11collections5btree10merge_iter23MergeIterInner$LT$I$GT$5nexts17h*
+  .text._ZN5alloc11collections5btree3fix176_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$$GT$31fix_node_and_affected_ancestors17h*
   .text._ZN5alloc11collections5btree3fix178_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Owned$C$K$C$V$C$alloc..collections..btree..node..marker..LeafOrInternal$GT$$GT$29fix_right_border_of_plentiful17h*
+  .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$27bulk_build_from_sorted_iter17h*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
   .text._ZN5alloc11collections5btree3map5entry28VacantEntry$LT$K$C$V$C$A$GT$12insert_entry17h*
   .text._ZN5alloc11collections5btree3set21BTreeSet$LT$T$C$A$GT$10difference17h*
   .text._ZN5alloc11collections5btree3set21BTreeSet$LT$T$C$A$GT$16from_sorted_iter17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$15bulk_steal_left17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$16bulk_steal_right17h*
+  .text._ZN5alloc11collections5btree4node29BalancingContext$LT$K$C$V$GT$25merge_tracking_child_edge17h*
   .text._ZN5alloc11collections5btree6remove259_$LT$impl$u20$alloc..collections..btree..node..Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..KV$GT$$GT$14remove_leaf_kv17h*
   .text._ZN5alloc3str17join_generic_copy17h*
+  .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow17h*
+  .text._ZN5alloc5slice29_$LT$impl$u20$$u5b$T$u5d$$GT$11sort_by_key28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN61_$LT$$u5b$V$u5d$$u20$as$u20$alloc..slice..Concat$LT$T$GT$$GT$6concat17h*
+  .text._ZN61_$LT$ipnet..ipnet..IpNet$u20$as$u20$core..cmp..PartialOrd$GT$11partial_cmp17h*
   .text._ZN62_$LT$$LP$X$C$W$C$V$C$U$C$T$RP$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN6rustls4conn10connection57_$LT$impl$u20$rustls..conn..ConnectionCommon$LT$T$GT$$GT$14send_plaintext17h*
   .text._ZN71_$LT$core..hash..sip..Hasher$LT$S$GT$$u20$as$u20$core..hash..Hasher$GT$5write17h*
   .text._ZN71_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$core..hash..Hash$GT$4hash17h*
+  .text._ZN75_$LT$nestgate_runtime..usage..UsageRecord$u20$as$u20$core..clone..Clone$GT$5clone17h*
+  .text._ZN78_$LT$nestgate_control..config..GatewayConfig$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
   .text._ZN80_$LT$nestgate_control..config..InterceptConfig$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN80_$LT$nestgate_runtime..shop_history..HistoryWriter$u20$as$u20$std..io..Write$GT$5write17h*
+  .text._ZN81_$LT$nestgate_runtime..intercept..lan_rule..LanRule$u20$as$u20$core..cmp..Ord$GT$3cmp17h*
   .text._ZN82_$LT$nestgate_runtime..standard_error..StandardError$u20$as$u20$std..io..Write$GT$5write17h*
+  .text._ZN83_$LT$std..sync..poison..mutex..Mutex$LT$T$GT$$u20$as$u20$core..default..Default$GT$7default17h*
+  .text._ZN85_$LT$nestgate_runtime..netlink..nftables..TableName$u20$as$u20$core..fmt..Display$GT$3fmt17h*
   .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$13serialize_key17h*
-  .text._ZN89_$LT$nestgate_runtime..intercept..access..LocalAccess$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
+  .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$3end17h*
+  .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeSeq$GT$17serialize_element17h*
   .text._ZN89_$LT$std..sync..mpsc..Iter$LT$T$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN8chacha208backends4avx29rng_inner17h*
-  .text._ZN8tempfile7Builder11tempfile_in17h*
+  .text._ZN8tempfile4file13NamedTempFile6new_in17h*
   .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$12alloc_zeroed17h*
   .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$5alloc17h*
   .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$7dealloc17h*
   .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$7realloc17h*
   .text._ZN91_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
+  .text._ZN92_$LT$std..sync..mpsc..TryIter$LT$T$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN95_$LT$netlink_packet_route..link..link_info..infos..LinkInfo$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
   .text._ZN96_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone13clone_subtree17h*
   .text._ZN98_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter..SpecFromIter$LT$T$C$I$GT$$GT$9from_iter17h*
   .text._ZN99_$LT$$RF$alloc..collections..btree..set..BTreeSet$LT$T$C$A$GT$$u20$as$u20$core..ops..arith..Sub$GT$3sub17h*
@@ -2080,9 +2432,12 @@ SECTIONS { .text.shop : {
   .text._ZN9rand_core5block17BlockRng$LT$G$GT$9next_word17h*
   .text.unlikely._ZN16nestgate_runtime4edge8neighbor7NextHop13build_message17h*
   .text.unlikely._ZN16nestgate_runtime4edge8neighbor9Neighbors11query_state17h*
+  .text.unlikely._ZN16nestgate_runtime9intercept7routing13RoutingTables13set_lan_rules28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text.unlikely._ZN16nestgate_runtime9intercept7routing13RoutingTables17enable_tun_device17h*
+  .text.unlikely._ZN16nestgate_runtime9intercept8lan_rule7LanRule13build_message17h*
   .text.unlikely._ZN3std3sys12thread_local6native4lazy20Storage$LT$T$C$D$GT$16get_or_init_slow17h*
   .text.unlikely._ZN3std4sync9once_lock17OnceLock$LT$T$GT$10initialize17h*
+  .text.unlikely._ZN4core3str7pattern13simd_contains28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$7reserve21do_reserve_and_handle17h*
@@ -2121,6 +2476,7 @@ SECTIONS { .text.shop : {
   .text._ZN15nestgate_tunnel6tunnel6Tunnel16set_path_address17h*
   .text._ZN15nestgate_tunnel6tunnel6Tunnel17find_control_path17h*
   .text._ZN15nestgate_tunnel6tunnel6Tunnel17find_fastest_path17h*
+  .text._ZN15nestgate_tunnel7address11PathAddress17get_header_length17h*
   .text._ZN15nestgate_tunnel8fragment14FragmentBuffer6insert17h*
   .text._ZN15nestgate_tunnel8liveness8Liveness12get_deadline17h*
   .text._ZN15nestgate_tunnel8liveness8Liveness13get_ping_time17h*
@@ -2155,6 +2511,7 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_wire5noise18compute_public_key17h*
   .text._ZN13nestgate_wire5route17compute_age_bound17h*
   .text._ZN13nestgate_wire5route19is_realtime_capable17h*
+  .text._ZN13nestgate_wire5route6Routes15get_routed_path17h*
   .text._ZN13nestgate_wire6packet6Packet5parse17h*
   .text._ZN13nestgate_wire6packet6Packet6encode17h*
   .text._ZN13nestgate_wire9histogram9Histogram11record_many17h*
@@ -2178,17 +2535,22 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$7reserve21do_reserve_and_handle17h*
 )
 *.netlink_packet_core.*(
+  .text._ZN19netlink_packet_core2ip98_$LT$impl$u20$core..convert..TryFrom$LT$netlink_packet_core..ip..IpProtocol$GT$$u20$for$u20$u8$GT$8try_from17h*
   .text._ZN19netlink_packet_core3nla12NlasIterator3new17h*
   .text._ZN19netlink_packet_core3nla14nla_total_size17h*
   .text._ZN19netlink_packet_core3nla9NlaBuffer3new17h*
   .text._ZN19netlink_packet_core4emit10EmitWriter5patch17h*
   .text._ZN19netlink_packet_core5error19split_error_payload17h*
   .text._ZN19netlink_packet_core7parsers10append_i3217h*
+  .text._ZN19netlink_packet_core7parsers10append_u1617h*
   .text._ZN19netlink_packet_core7parsers12append_bytes17h*
+  .text._ZN19netlink_packet_core7parsers12parse_string17h*
   .text._ZN19netlink_packet_core7parsers8parse_u817h*
   .text._ZN19netlink_packet_core7parsers9parse_i3217h*
+  .text._ZN19netlink_packet_core7parsers9parse_u1617h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$11extend_with17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$11try_reserve17h*
+  .text._ZN85_$LT$netlink_packet_core..ip..IpProtocol$u20$as$u20$core..convert..From$LT$u8$GT$$GT$4from17h*
   .text._ZN97_$LT$netlink_packet_core..nla..NlasIterator$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
 )
 *.netlink_packet_route.*(
@@ -2206,32 +2568,52 @@ SECTIONS { .text.shop : {
   .text._ZN108_$LT$netlink_packet_route..message..RouteNetlinkMessage$u20$as$u20$netlink_packet_core..traits..Emitable$GT$10emit_value17h*
   .text._ZN108_$LT$netlink_packet_route..route..address..RouteAddress$u20$as$u20$netlink_packet_core..traits..Emitable$GT$10emit_value17h*
   .text._ZN108_$LT$netlink_packet_route..route..message..RouteMessage$u20$as$u20$netlink_packet_core..traits..Emitable$GT$10emit_value17h*
+  .text._ZN109_$LT$netlink_packet_route..link..link_info..infos..InfoKind$u20$as$u20$core..convert..From$LT$$RF$str$GT$$GT$4from17h*
+  .text._ZN109_$LT$netlink_packet_route..link..link_layer_type..LinkLayerType$u20$as$u20$core..convert..From$LT$u16$GT$$GT$4from17h*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
   .text._ZN115_$LT$netlink_packet_route..neighbour..attribute..NeighbourAttribute$u20$as$u20$netlink_packet_core..traits..Nla$GT$10emit_value17h*
   .text._ZN115_$LT$netlink_packet_route..neighbour..attribute..NeighbourAttribute$u20$as$u20$netlink_packet_core..traits..Nla$GT$4kind17h*
   .text._ZN116_$LT$netlink_packet_route..neighbour..address..NeighbourAddress$u20$as$u20$netlink_packet_core..traits..Emitable$GT$10emit_value17h*
   .text._ZN116_$LT$netlink_packet_route..neighbour..message..NeighbourMessage$u20$as$u20$netlink_packet_core..traits..Emitable$GT$10emit_value17h*
   .text._ZN121_$LT$netlink_packet_route..message..RouteNetlinkMessage$u20$as$u20$netlink_packet_core..traits..NetlinkDeserializable$GT$11deserialize17h*
+  .text._ZN127_$LT$netlink_packet_route..link..message..LinkMessage$u20$as$u20$netlink_packet_core..traits..Parseable$LT$$u5b$u8$u5d$$GT$$GT$5parse17h*
   .text._ZN127_$LT$netlink_packet_route..rule..message..RuleMessage$u20$as$u20$netlink_packet_core..traits..Parseable$LT$$u5b$u8$u5d$$GT$$GT$5parse17h*
   .text._ZN129_$LT$netlink_packet_route..route..message..RouteMessage$u20$as$u20$netlink_packet_core..traits..Parseable$LT$$u5b$u8$u5d$$GT$$GT$5parse17h*
   .text._ZN137_$LT$netlink_packet_route..neighbour..message..NeighbourMessage$u20$as$u20$netlink_packet_core..traits..Parseable$LT$$u5b$u8$u5d$$GT$$GT$5parse17h*
   .text._ZN141_$LT$core..result..Result$LT$T$C$netlink_packet_core..error..DecodeError$GT$$u20$as$u20$netlink_packet_core..error..ErrorContext$LT$M$GT$$GT$12with_context17h*
+  .text._ZN142_$LT$netlink_packet_route..link..xdp..LinkXdp$u20$as$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$GT$5parse17h*
   .text._ZN147_$LT$netlink_packet_route..message..RouteNetlinkMessage$u20$as$u20$netlink_packet_core..traits..ParseableParametrized$LT$$u5b$u8$u5d$$C$u16$GT$$GT$16parse_with_param17h*
   .text._ZN151_$LT$netlink_packet_route..link..header..LinkMessageBuffer$u20$as$u20$core..convert..From$LT$$RF$netlink_packet_route..link..header..LinkHeader$GT$$GT$4from17h*
   .text._ZN151_$LT$netlink_packet_route..rule..header..RuleMessageBuffer$u20$as$u20$core..convert..From$LT$$RF$netlink_packet_route..rule..header..RuleHeader$GT$$GT$4from17h*
   .text._ZN154_$LT$netlink_packet_route..rule..attribute..RuleAttribute$u20$as$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$GT$5parse17h*
+  .text._ZN155_$LT$netlink_packet_route..link..af_spec..inet..AfSpecInet$u20$as$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$GT$5parse17h*
   .text._ZN155_$LT$netlink_packet_route..route..header..RouteMessageBuffer$u20$as$u20$core..convert..From$LT$$RF$netlink_packet_route..route..header..RouteHeader$GT$$GT$4from17h*
+  .text._ZN156_$LT$netlink_packet_route..link..link_info..infos..InfoKind$u20$as$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$GT$5parse17h*
+  .text._ZN157_$LT$netlink_packet_route..link..af_spec..inet6..AfSpecInet6$u20$as$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$GT$5parse17h*
+  .text._ZN159_$LT$netlink_packet_route..link..af_spec..unspec..AfSpecUnspec$u20$as$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$GT$5parse17h*
+  .text._ZN159_$LT$netlink_packet_route..link..link_info..infos..VecLinkInfo$u20$as$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$GT$5parse17h*
   .text._ZN171_$LT$netlink_packet_route..neighbour..header..NeighbourMessageBuffer$u20$as$u20$core..convert..From$LT$$RF$netlink_packet_route..neighbour..header..NeighbourHeader$GT$$GT$4from17h*
   .text._ZN19netlink_packet_core3nla113_$LT$impl$u20$netlink_packet_core..traits..Parseable$LT$$u5b$u8$u5d$$GT$$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$5parse17h*
   .text._ZN19netlink_packet_core3nla129_$LT$impl$u20$netlink_packet_core..traits..ParseableParametrized$LT$$u5b$u8$u5d$$C$P$GT$$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$16parse_with_param17h*
+  .text._ZN19netlink_packet_core3nla136_$LT$impl$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$5parse17h*
   .text._ZN19netlink_packet_core4emit10EmitWriter11transaction17h*
   .text._ZN208_$LT$netlink_packet_route..route..attribute..VecRouteAttribute$u20$as$u20$netlink_packet_core..traits..ParseableParametrized$LT$$u5b$u8$u5d$$C$netlink_packet_route..address_family_linux..AddressFamily$GT$$GT$16parse_with_param17h*
   .text._ZN20netlink_packet_route20address_family_linux117_$LT$impl$u20$core..convert..From$LT$netlink_packet_route..address_family_linux..AddressFamily$GT$$u20$for$u20$u8$GT$4from17h*
   .text._ZN20netlink_packet_route2ip13parse_ip_addr17h*
   .text._ZN20netlink_packet_route2ip15parse_ipv4_addr17h*
   .text._ZN20netlink_packet_route2ip15parse_ipv6_addr17h*
+  .text._ZN20netlink_packet_route4link11buffer_tool22expand_buffer_if_small17h*
   .text._ZN20netlink_packet_route4link15link_layer_type119_$LT$impl$u20$core..convert..From$LT$netlink_packet_route..link..link_layer_type..LinkLayerType$GT$$u20$for$u20$u16$GT$4from17h*
+  .text._ZN20netlink_packet_route4link3map3Map5parse17h*
+  .text._ZN20netlink_packet_route4link5stats5Stats5parse17h*
+  .text._ZN20netlink_packet_route4link6header10LinkHeader5parse17h*
+  .text._ZN20netlink_packet_route4link7af_spec10inet6_icmp10Icmp6Stats5parse17h*
   .text._ZN20netlink_packet_route4link7af_spec11inet6_cache14Inet6CacheInfo5parse17h*
+  .text._ZN20netlink_packet_route4link7af_spec11inet6_stats10Inet6Stats5parse17h*
+  .text._ZN20netlink_packet_route4link7af_spec13inet6_devconf12Inet6DevConf5parse17h*
+  .text._ZN20netlink_packet_route4link7af_spec4inet11InetDevConf5parse17h*
+  .text._ZN20netlink_packet_route4link7stats647Stats645parse17h*
+  .text._ZN20netlink_packet_route4rule10port_range13RulePortRange5parse17h*
   .text._ZN20netlink_packet_route4rule6header10RuleHeader5parse17h*
   .text._ZN20netlink_packet_route5route10cache_info14RouteCacheInfo5parse17h*
   .text._ZN20netlink_packet_route5route6header110_$LT$impl$u20$core..convert..From$LT$netlink_packet_route..route..header..RouteProtocol$GT$$u20$for$u20$u8$GT$4from17h*
@@ -2239,11 +2621,16 @@ SECTIONS { .text.shop : {
   .text._ZN20netlink_packet_route5route7address12RouteAddress5parse17h*
   .text._ZN20netlink_packet_route7message19RouteNetlinkMessage12message_type17h*
   .text._ZN20netlink_packet_route9neighbour6header15NeighbourHeader5parse17h*
+  .text._ZN226_$LT$netlink_packet_route..link..attribute..LinkAttribute$u20$as$u20$netlink_packet_core..traits..ParseableParametrized$LT$netlink_packet_core..nla..NlaBuffer$C$netlink_packet_route..address_family_linux..AddressFamily$GT$$GT$16parse_with_param17h*
   .text._ZN236_$LT$netlink_packet_route..neighbour..attribute..NeighbourAttribute$u20$as$u20$netlink_packet_core..traits..ParseableParametrized$LT$netlink_packet_core..nla..NlaBuffer$C$netlink_packet_route..address_family_linux..AddressFamily$GT$$GT$16parse_with_param17h*
   .text._ZN294_$LT$netlink_packet_route..route..attribute..RouteAttribute$u20$as$u20$netlink_packet_core..traits..ParseableParametrized$LT$netlink_packet_core..nla..NlaBuffer$C$$LP$netlink_packet_route..address_family_linux..AddressFamily$C$netlink_packet_route..route..lwtunnel..RouteLwEncapType$RP$$GT$$GT$16parse_with_param17h*
+  .text._ZN3std6thread5local17LocalKey$LT$T$GT$4with17h*
+  .text._ZN4core3ops8function6FnOnce9call_once17h*
   .text._ZN4core4iter8adapters11try_process17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$16extend_desugared17h*
+  .text._ZN5alloc5slice29_$LT$impl$u20$$u5b$T$u5d$$GT$6to_vec17h*
   .text._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
+  .text._ZN93_$LT$netlink_packet_route..link..link_info..infos..InfoKind$u20$as$u20$core..clone..Clone$GT$5clone17h*
 )
 *.nix.*(
   .text._ZN3nix3net3if_14if_indextoname17h*
@@ -2251,7 +2638,6 @@ SECTIONS { .text.shop : {
   .text._ZN3nix3sys5timer5Timer3set17h*
   .text._ZN3nix3sys6signal6SigSet12thread_block17h*
   .text._ZN3nix3sys6signal6SigSet14thread_unblock17h*
-  .text._ZN3nix3sys6signal6SigSet4wait17h*
   .text._ZN3nix3sys6signal9sigaction17h*
   .text._ZN3nix3sys6socket4bind17h*
   .text._ZN3nix3sys7sysinfo7sysinfo17h*
@@ -2259,6 +2645,7 @@ SECTIONS { .text.shop : {
   .text._ZN3nix3sys7timerfd7TimerFd3set17h*
   .text._ZN3nix3sys8resource9getrlimit17h*
   .text._ZN3nix3sys8resource9setrlimit17h*
+  .text._ZN3nix3sys8signalfd8SignalFd10with_flags17h*
   .text._ZN3nix4time13clock_gettime17h*
 )
 *.nu_ansi_term.*(
@@ -2365,7 +2752,6 @@ SECTIONS { .text.shop : {
   .text._ZN11quinn_proto9range_set15btree_range_set8RangeSet6insert17h*
   .text._ZN125_$LT$quinn_proto..cid_generator..RandomConnectionIdGenerator$u20$as$u20$quinn_proto..cid_generator..ConnectionIdGenerator$GT$12generate_cid17h*
   .text._ZN137_$LT$quinn_proto..crypto..rustls..QuicClientConfig$u20$as$u20$core..convert..TryFrom$LT$rustls..client..client_conn..ClientConfig$GT$$GT$8try_from17h*
-  .text._ZN36_$LT$T$u20$as$u20$core..any..Any$GT$7type_id17h*
   .text._ZN4core3ptr109drop_in_place$LT$tinyvec..tinyvec..TinyVec$LT$$u5b$core..ops..range..Range$LT$u64$GT$$u3b$$u20$2$u5d$$GT$$GT$17h*
   .text._ZN4core3ptr46drop_in_place$LT$quinn_proto..crypto..Keys$GT$17h*
   .text._ZN4core3ptr51drop_in_place$LT$quinn_proto..connection..State$GT$17h*
@@ -2397,7 +2783,6 @@ SECTIONS { .text.shop : {
   .text._ZN83_$LT$quinn_proto..frame..Iter$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$12early_crypto17h*
   .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$12initial_keys17h*
-  .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$14handshake_data17h*
   .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$14is_handshaking17h*
   .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$14next_1rtt_keys17h*
   .text._ZN88_$LT$quinn_proto..crypto..rustls..TlsSession$u20$as$u20$quinn_proto..crypto..Session$GT$14read_handshake17h*
@@ -2425,7 +2810,11 @@ SECTIONS { .text.shop : {
 )
 *.regex_automata.*(
   .text._ZN3std6thread5local17LocalKey$LT$T$GT$4with17h*
+  .text._ZN9hashbrown3raw13RawTableInner17new_uninitialized17h*
   .text.unlikely._ZN3std3sys12thread_local6native4lazy20Storage$LT$T$C$D$GT$16get_or_init_slow17h*
+)
+*.regex_syntax.*(
+  .text._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
 )
 *.ring.*(
   .text._ZN4ring4aead7aes_gcm4open17h*
@@ -2445,10 +2834,12 @@ SECTIONS { .text.shop : {
   .text._RNvXs1i_NtCsgEmfK2I1SDS_4core3fmtReNtB6_7Display3fmtCsgY6Mt91CT9J_14rustc_demangle
 )
 *.rustix.*(
+  .text._ZN6rustix7backend4vdso4Vdso9check_sym17h*
+  .text.unlikely._ZN6rustix7backend13vdso_wrappers11init_getcpu17h*
+  .text.unlikely._ZN6rustix7backend5param4auxv14check_elf_base17h*
   .text.unlikely._ZN6rustix7backend5param4auxv14init_auxv_impl17h*
   .text.unlikely._ZN6rustix7backend5param4auxv18init_from_aux_iter17h*
   .text.unlikely._ZN6rustix7backend5param4auxv19pr_get_auxv_dynamic17h*
-  .text.unlikely._ZN6rustix7backend5param4auxv9init_auxv17h*
 )
 *.rustls.*(
   .text._RNvNtCslNYArtu3iFV_5alloc5boxed14box_new_uninit
@@ -2674,7 +3065,6 @@ SECTIONS { .text.shop : {
 *.serde_json.*(
   .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write10write_char*
   .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str*
-  .text._ZN10serde_json4read9SliceRead17position_of_index17h*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$5entry17h*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
   .text._ZN5alloc11collections5btree3map5entry28VacantEntry$LT$K$C$V$C$A$GT$12insert_entry17h*
@@ -2682,9 +3072,9 @@ SECTIONS { .text.shop : {
   .text._ZN5alloc11collections5btree4node210Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$16insert_recursing17h*
   .text._ZN5alloc11collections5btree4node210Handle$LT$alloc..collections..btree..node..NodeRef$LT$alloc..collections..btree..node..marker..Mut$C$K$C$V$C$alloc..collections..btree..node..marker..Leaf$GT$$C$alloc..collections..btree..node..marker..Edge$GT$6insert17h*
   .text._ZN5alloc11collections5btree6search91_$LT$impl$u20$alloc..collections..btree..node..NodeRef$LT$BorrowType$C$K$C$V$C$Type$GT$$GT$14find_key_index17h*
+  .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$17extend_from_slice17h*
   .text._ZN5alloc5boxed16Box$LT$T$C$A$GT$13new_uninit_in17h*
   .text._ZN82_$LT$serde_json..value..ser..Serializer$u20$as$u20$serde_core..ser..Serializer$GT$13serialize_seq17h*
-  .text.unlikely._ZN10serde_json5error5Error6syntax17h*
 )
 *.simdutf8.*(
   .text._ZN8simdutf814implementation7helpers48memcpy_unaligned_nonoverlapping_inline_opt_lt_6417h*
@@ -2724,8 +3114,10 @@ SECTIONS { .text.shop : {
   .text._ZN92_$LT$snow..params..patterns..HandshakeModifierList$u20$as$u20$core..str..traits..FromStr$GT$8from_str17h*
 )
 *.socket2.*(
+  .text._ZN61_$LT$$RF$socket2..socket..Socket$u20$as$u20$std..io..Read$GT$13read_vectored17h*
   .text._ZN61_$LT$$RF$socket2..socket..Socket$u20$as$u20$std..io..Read$GT$4read17h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$11bind_device17h*
+  .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$11set_tcp_mss17h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$13attach_filter17h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$14set_reuse_port17h*
   .text._ZN7socket23sys41_$LT$impl$u20$socket2..socket..Socket$GT$18set_tcp_congestion17h*
@@ -2737,7 +3129,9 @@ SECTIONS { .text.shop : {
   .text._ZN7socket26socket6Socket10local_addr17h*
   .text._ZN7socket26socket6Socket10set_linger17h*
   .text._ZN7socket26socket6Socket10set_tos_v417h*
+  .text._ZN7socket26socket6Socket12set_priority17h*
   .text._ZN7socket26socket6Socket13set_keepalive17h*
+  .text._ZN7socket26socket6Socket15send_with_flags17h*
   .text._ZN7socket26socket6Socket15set_tcp_nodelay17h*
   .text._ZN7socket26socket6Socket16recv_buffer_size17h*
   .text._ZN7socket26socket6Socket16send_to_vectored17h*
@@ -2749,6 +3143,7 @@ SECTIONS { .text.shop : {
   .text._ZN7socket26socket6Socket3new17h*
   .text._ZN7socket26socket6Socket4bind17h*
   .text._ZN7socket26socket6Socket4send17h*
+  .text._ZN7socket26socket6Socket4type17h*
   .text._ZN7socket26socket6Socket6listen17h*
   .text._ZN7socket26socket6Socket6ttl_v417h*
   .text._ZN7socket26socket6Socket7connect17h*
@@ -2760,8 +3155,10 @@ SECTIONS { .text.shop : {
   .text._RINvNtCsgEmfK2I1SDS_4core3ptr13drop_in_placeNtNtNtCsjrHSEGnQ3l9_3std2io5error5ErrorEBM_*
   .text._RINvNtCsgEmfK2I1SDS_4core3ptr13drop_in_placeSINtNtCslNYArtu3iFV_5alloc5boxed3BoxDINtNtNtB4_3ops8function6FnOnceuEp6OutputuNtNtB4_6marker4SendEL_EECsjrHSEGnQ3l9_3std
   .text._RINvNtCsjrHSEGnQ3l9_3std2io19default_read_to_endNtNtB4_2fs4FileEB4_
+  .text._RINvNtCsjrHSEGnQ3l9_3std2io19default_read_to_endRNtNtB4_2fs4FileEB4_*
   .text._RINvNtNtNtNtCsjrHSEGnQ3l9_3std3sys12thread_local6native5eager7destroyINtNtCsgEmfK2I1SDS_4core4cell4CellNtNtNtBa_6thread9spawnhook10SpawnHooksEEBa_
   .text._RINvNvNtCsjrHSEGnQ3l9_3std2io19default_read_to_end16small_probe_readNtNtB6_2fs4FileEB6_
+  .text._RINvNvNtCsjrHSEGnQ3l9_3std2io19default_read_to_end16small_probe_readRNtNtB6_2fs4FileEB6_
   .text._RINvNvNtCsjrHSEGnQ3l9_3std2io19default_read_to_end16small_probe_readRNtNtNtNtB6_3sys2fd4unix8FileDescEB6_
   .text._RNCNvNtNtNtCsjrHSEGnQ3l9_3std3sys3env4unix6getenv0B9_*
   .text._RNvMNtCsjrHSEGnQ3l9_3std4timeNtB2_7Instant7elapsed
@@ -2782,6 +3179,7 @@ SECTIONS { .text.shop : {
   .text._RNvMs16_NtCsjrHSEGnQ3l9_3std4pathNtB6_4Path6is_dir
   .text._RNvMs16_NtCsjrHSEGnQ3l9_3std4pathNtB6_4Path6parent
   .text._RNvMs16_NtCsjrHSEGnQ3l9_3std4pathNtB6_4Path9file_name
+  .text._RNvMs2_NtCsjrHSEGnQ3l9_3std2fsNtB5_4File15set_permissions
   .text._RNvMs2_NtCsjrHSEGnQ3l9_3std2fsNtB5_4File8sync_all
   .text._RNvMs8_NtCsjrHSEGnQ3l9_3std4pathNtB5_10Components25parse_next_component_back
   .text._RNvMs8_NtCsjrHSEGnQ3l9_3std4pathNtB5_10Components7as_path
@@ -2792,6 +3190,7 @@ SECTIONS { .text.shop : {
   .text._RNvMs_NtNtCsjrHSEGnQ3l9_3std6thread6threadNtB4_6Thread4park
   .text._RNvMs_NtNtCsjrHSEGnQ3l9_3std6thread9spawnhookNtB4_15ChildSpawnHooks3run
   .text._RNvMs_NtNtNtCsjrHSEGnQ3l9_3std2os2fd5ownedNtB4_7OwnedFd9try_clone
+  .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std2os4unix3net8listenerNtB4_12UnixListener6accept
   .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix4unixNtB4_7Process4wait*
   .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6commonNtB4_7Command11capture_env
   .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6commonNtB4_7Command3arg
@@ -2801,6 +3200,7 @@ SECTIONS { .text.shop : {
   .text._RNvMsk_NtCsjrHSEGnQ3l9_3std7processNtB5_7Command5spawn
   .text._RNvMsl_NtCsjrHSEGnQ3l9_3std2fsNtB5_11OpenOptions5__open
   .text._RNvMsn_NtCslNYArtu3iFV_5alloc4syncINtB5_3ArcNtNtNtCsjrHSEGnQ3l9_3std6thread6thread5InnerNtNtBM_5alloc6SystemE9drop_slowBM_
+  .text._RNvNtCsjrHSEGnQ3l9_3std2fs24buffer_capacity_required*
   .text._RNvNtCsjrHSEGnQ3l9_3std2rt19lang_start_internal
   .text._RNvNtCsjrHSEGnQ3l9_3std3env11current_exe
   .text._RNvNtCsjrHSEGnQ3l9_3std3env4__var
@@ -2843,13 +3243,14 @@ SECTIONS { .text.shop : {
   .text._RNvXs3_NtCsjrHSEGnQ3l9_3std7processNtB5_10ChildStdinNtNtB7_2io5Write5write
   .text._RNvXs3_NtNtNtNtCsjrHSEGnQ3l9_3std2os4unix3net6streamNtB5_10UnixStreamNtNtBd_2io5Write5write
   .text._RNvXs3_NtNtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6common13cstring_arrayNtB5_12CStringArrayNtNtNtCsgEmfK2I1SDS_4core3ops4drop4Drop4drop
-  .text._RNvXs7_NtNtNtNtCsjrHSEGnQ3l9_3std2os4unix3net8listenerNtB5_8IncomingNtNtNtNtCsgEmfK2I1SDS_4core4iter6traits8iterator8Iterator4next
+  .text._RNvXs7_NtCsjrHSEGnQ3l9_3std2fsRNtB5_4FileNtNtB7_2io4Read14read_to_string
   .text._RNvXs8_NtCsjrHSEGnQ3l9_3std2fsRNtB5_4FileNtNtB7_2io5Write5write
   .text._RNvXs_NtCsjrHSEGnQ3l9_3std4timeNtB4_7InstantINtNtNtCsgEmfK2I1SDS_4core3ops5arith3AddNtNtBN_4time8DurationE3add
   .text._RNvXs_NtNtCsgEmfK2I1SDS_4core3str7patternNtB4_12CharSearcherNtB4_8Searcher10next_match
   .text._RNvXsa_NtCsjrHSEGnQ3l9_3std2fsNtB5_4FileNtNtB7_2io4Read4read
   .text._RNvXsa_NtCsjrHSEGnQ3l9_3std2fsNtB5_4FileNtNtB7_2io4Read8read_buf
   .text._RNvXsb_NtCsjrHSEGnQ3l9_3std2fsNtB5_4FileNtNtB7_2io5Write5write
+  .text._RNvXsc_NtCsjrHSEGnQ3l9_3std2fsNtB5_4FileNtNtB7_2io4Seek4seek
   .text._RNvXsd_NtCsjrHSEGnQ3l9_3std2fsINtNtCslNYArtu3iFV_5alloc4sync3ArcNtB5_4FileENtNtB7_2io4Read13read_vectored
   .text._RNvXse_NtCsjrHSEGnQ3l9_3std2fsINtNtCslNYArtu3iFV_5alloc4sync3ArcNtB5_4FileENtNtB7_2io5Write5write
   .text._RNvXsi_NtCsjrHSEGnQ3l9_3std4pathNtB5_10ComponentsNtNtNtNtCsgEmfK2I1SDS_4core4iter6traits8iterator8Iterator4next
@@ -2876,7 +3277,6 @@ SECTIONS { .text.shop : {
 *.toml.*(
   .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str*
   .text._ZN116_$LT$alloc..collections..btree..map..IntoIter$LT$K$C$V$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
-  .text._ZN132_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$alloc..vec..spec_extend..SpecExtend$LT$$RF$T$C$core..slice..iter..Iter$LT$T$GT$$GT$$GT$11spec_extend17h*
   .text._ZN136_$LT$$LT$toml..value..Value$u20$as$u20$serde_core..de..Deserialize$GT$..deserialize..ValueVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN4core3fmt5Write9write_fmt17h*
   .text._ZN4core3ptr112drop_in_place$LT$alloc..vec..Vec$LT$serde_spanned..spanned..Spanned$LT$alloc..borrow..Cow$LT$str$GT$$GT$$GT$$GT$17h*
@@ -2911,6 +3311,7 @@ SECTIONS { .text.shop : {
   .text._ZN66_$LT$alloc..borrow..Cow$LT$B$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN80_$LT$serde_core..de..impls..StringVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN86_$LT$alloc..vec..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
+  .text._ZN90_$LT$core..str..iter..Split$LT$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
   .text._ZN99_$LT$alloc..collections..btree..map..BTreeMap$LT$K$C$V$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
   .text._ZN99_$LT$alloc..collections..btree..map..IntoIter$LT$K$C$V$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
@@ -2987,11 +3388,8 @@ SECTIONS { .text.shop : {
   .text._ZN12tracing_core5event5Event8dispatch17h*
   .text._ZN12tracing_core5field8ValueSet6record17h*
   .text._ZN12tracing_core8callsite17register_dispatch17h*
-  .text._ZN50_$LT$f64$u20$as$u20$tracing_core..field..Value$GT$6record17h*
-  .text._ZN50_$LT$u32$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN50_$LT$u64$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN67_$LT$core..fmt..Arguments$u20$as$u20$tracing_core..field..Value$GT$6record17h*
-  .text._ZN68_$LT$alloc..string..String$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text.unlikely._ZN12tracing_core8callsite15DefaultCallsite8register17h*
   .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
@@ -3024,7 +3422,6 @@ SECTIONS { .text.shop : {
   .text._ZN12sharded_slab5shard18Array$LT$T$C$C$GT$3new17h*
   .text._ZN12thread_local20ThreadLocal$LT$T$GT$3get17h*
   .text._ZN12tracing_core5field5Field4name17h*
-  .text._ZN12tracing_core5field5Visit10record_f6417h*
   .text._ZN12tracing_core5field5Visit10record_u6417h*
   .text._ZN12tracing_core5field5Visit11record_bool17h*
   .text._ZN166_$LT$tracing_subscriber..fmt..format..Format$LT$tracing_subscriber..fmt..format..Full$C$T$GT$$u20$as$u20$tracing_subscriber..fmt..format..FormatEvent$LT$S$C$N$GT$$GT$12format_event17h*
@@ -3073,9 +3470,11 @@ SECTIONS { .text.shop : {
 *.ureq.*(
   .text._ZN3std4sync6poison5mutex14Mutex$LT$T$GT$4lock17h*
   .text._ZN4core3ptr60drop_in_place$LT$$u5b$std..sync..mpmc..waker..Entry$u5d$$GT$17h*
+  .text._ZN4core3str21_$LT$impl$u20$str$GT$12trim_matches17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$11extend_with17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$6remove17h*
   .text._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
+  .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN6rustls4conn10connection57_$LT$impl$u20$rustls..conn..ConnectionCommon$LT$T$GT$$GT$11check_error17h*
   .text._ZN6rustls4conn10connection57_$LT$impl$u20$rustls..conn..ConnectionCommon$LT$T$GT$$GT$14send_plaintext17h*
   .text._ZN6rustls4conn26ConnectionCore$LT$Data$GT$26maybe_refresh_traffic_keys17h*
@@ -3094,6 +3493,7 @@ SECTIONS { .text.shop : {
   .text._ZN9untrusted5input5Input8read_all17h*
 )
 *.zmij.*(
+  .text._ZN45_$LT$f32$u20$as$u20$zmij..private..Sealed$GT$20write_to_zmij_buffer17h*
   .text._ZN45_$LT$f64$u20$as$u20$zmij..private..Sealed$GT$20write_to_zmij_buffer17h*
 )
 *Scrt1.o(
