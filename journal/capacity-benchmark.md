@@ -71,8 +71,10 @@ Three alternating series in steps of 30 shops, on another such guest. Each serie
 ## Open
 
 - The lab offered 600 shops on 21 cores, but was 5.5 ms late and dropped 10,663 packets. It has 28 in the default layout. A valid run of twice 0.2.1's load is not shown.
-- That run violated invariant 2, as did overloaded runs of both builds. Whether the bytes were lost or only later than 6 s was not recorded.
-- Seven overloaded runs of the fast path, and none of 0.2.1, did not end their drain. Not traced. 0.2.1 ran at lower loads, so this may be no regression.
+- That run violated invariant 2, as did overloaded runs of both builds, and the benchmark does not print which kind. A repeat on a Xeon
+  with `END_TIMEOUT_S` raised to 100 (void, 77% delivered) had 274 violations, all `late_bytes` and none `lost_bytes`.
+- Seven overloaded runs of the fast path, and none of 0.2.1, did not end their drain in 14 s, but 0.2.1 ran at lower loads. At an equal 400 shops
+  on the Xeon (one void run each), the fast path delivered 81% and drained in time, and 0.2.1 delivered 42% with 374 `late_bytes` violations.
 - Many runs delivered over 100%, so the start of traffic takes longer than the warm-up of 7 s. With windows of 4 s, a series is uncertain by a step. Use the defaults or longer.
 - The lab may be what limits `voice`: it dropped over 100,000 packets in each run that failed. With 1,100 calls on five cores, the one generator beside the connector was 139 ms late at p99.
   `assign_hosts` counts flows and not datagrams, so give calls more generators before trusting a limit of that mix.

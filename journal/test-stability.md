@@ -44,3 +44,16 @@ A correct gateway drops a real-time datagram in a pause of 150 ms.
 A flag for an absent interface in a shop's report added one byte per uplink. With it, the simulated fairness of
 `base-delay-behind-a-queue` was 0.912, below its limit of 0.95, so that check is sensitive to any change of timing. The
 report's existing text field carries the cause instead.
+
+## Races that the fast path and the kernel limits added
+
+The new cases ran twice on a busy machine, and the others once.
+
+| case | failure | cause | fix |
+| --- | --- | --- | --- |
+| `sites-1` | 2 of 2 runs | It read `delivered_bytes` directly after an echo. Bulk now counts as delivered at the next report. | It waits for the counter: 0 of 13 runs fail. Six older cases selected a connector by that counter, and would have passed with the wrong one. They wait too. |
+| `downgrade-1` | 1 of 2 | `nft list ruleset` aborted, probably because a gateway replaced a table meanwhile. A loop of replacements and listings did not reproduce it. | It repeats the listing. |
+| `operator-8` | 1 of 1, then 0 of 10 | All shops were on one hub after 3 s. A shop that starts before its hub has a connector can take a minute to move; that this happened is a guess. | The set-up waits for both hubs. |
+| `overlap` seed 28713 | with several intermediate builds | A shop left a lossy hub for one that lacked an uplink, and moved again: 3.1 to 3.4 s. With other seeds, the scenario failed 14 of 24 times on 0.2.1. | None. Since cells it passes 8 of 8 seeds, perhaps only because the order of hubs has changed. |
+
+The differential test with static routes failed once on an intermediate build, and its output was lost. It passed nine later runs.
