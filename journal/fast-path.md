@@ -99,3 +99,22 @@ quarter and loopback delivery a third. So even without any code of its own, a co
   driver keeps would replace them.
 - Each datagram of real-time video is a QUIC packet, a tenth of the connector in that mix. Direct packets on elastic subflows need a new protocol version.
 - The rest is flat: no function of the urgent phase exceeds 0.05 millicores a shop.
+
+## What the three stages and cells cost elsewhere
+
+`benchmarks/compare_builds.py`, release builds in namespaces on an idle machine of 32 EPYC cores, three alternating runs each. Each build ran its own lab.
+A star marks a void run. During the second round of `16e1aabe`, the host withheld 258 core-seconds, against 16 to 56 in the others.
+
+| case | figure | `a86962d9` | `16e1aabe` |
+| --- | --- | --- | --- |
+| `reference-shop` | voice at p99, ms; goodput was 95.1% in all | 4.4, 4.0, 3.9 | 3.9, 3.8, 3.8 |
+| | a shop's memory, MB | 25.3, 24.9, 25.3 | 22.0, 22.3, 21.8 |
+| `hub-faults` | stall on fiber, ms | 68, 69, 63 | 68, 110\*, 64 |
+| | longest stall, ms; no resets | 1,506, 1,523, 1,518 | 691, 1,616\*, 1,525 |
+| `single-flow` | Gbit/s | 5.0, 4.8, 4.8 | 5.1, 4.2, 4.6 |
+| `hub-share`, 2 hub and 3 connector workers | Gbit/s per data-centre core | 0.62\*, 0.70\*, 0.64\* | 0.72\*, 0.67\*, 0.66\* |
+| | voice at p99, ms | 14\*, 99\*, 41\* | 12\*, 19\*, 35\* |
+| | a shop's memory, MB | 18.5, 17.4, 18.4 | 14.3, 14.4, 14.8 |
+
+All runs of `hub-share` carried 3.4 Gbit/s, but the lab was over 2 ms late in each, so no pass is shown. A single flow may be
+slower by a few percent. The new build has a regenerated `shop-code.ld`, which probably explains the lower memory.

@@ -84,3 +84,8 @@ So about 60 machines could carry the fleet, with most traffic on no network.
 
 Hub logs were cut at 400 kB, which affected 39 of the 66, so the counts of events are lower bounds. The per-shop figures
 came from a patched `lab merge`.
+
+## The first stages of the fast path, and cells
+
+These have no run at full size yet. The hub's stage is unchanged, and on one machine the connectors' stages raised the capacity by
+only [13 to 29%](capacity-benchmark.md), so the connectors' CPU time is still the limit. Placement by cells has run only on loopback.
