@@ -7,7 +7,7 @@
 //! | --- | --- | --- |
 //! | `state/policy` | the current signed policy | operator |
 //! | `state/inventory` | the name of the base inventory, the changes since, the signature, and the commit's record | operator |
-//! | `inventory/GENERATION-NONCE` | a base inventory | operator |
+//! | `inventory/GENERATION-NONCE` | a base inventory, and the shops' labels | operator |
 //! | `history/VERSION` | a superseded signed policy | operator |
 //! | `enrollments/EXPIRY-HASH` | a device's key, signed with its token | hubs |
 //! | `enrollments/~REVISION-NONCE` | in etcd, a copy of a recent enrollment | hubs |
@@ -32,6 +32,7 @@ mod inventory;
 mod inventory_copy;
 mod inventory_follower;
 mod inventory_patch;
+mod labels;
 mod member;
 mod member_state;
 mod merge;
@@ -59,11 +60,16 @@ pub use self::change_times::Assignments;
 pub(crate) use self::claim::{Claim, TokenRefusal};
 pub use self::client::{StoreHandle, Waker, start_store_client};
 pub use self::disk::{load_previous_policy, load_stored_policy};
-pub use self::import::{ImportSummary, ShopImport};
-pub use self::inventory::{EnrollmentToken, Identity, Inventory, InventoryShop};
+pub use self::import::{
+    ChangeKind, ImportOptions, ImportSummary, ShopChange, ShopImport, build_label_name,
+};
+pub use self::inventory::{
+    EnrollmentToken, FieldChange, Identity, Inventory, InventoryShop, list_field_changes,
+};
 pub use self::inventory_copy::load_stored_inventory;
 pub(crate) use self::inventory_follower::InventoryView;
 use self::inventory_patch::InventoryCache;
+pub use self::labels::Labels;
 pub(crate) use self::member::find_gateway_credentials;
 pub use self::member::{
     EtcdMember, MemberLaunch, RenewalStep, StartOptions, create_etcd_cluster,

@@ -11,6 +11,7 @@ mod rehearsal;
 mod rollout;
 mod rotation;
 mod shop_arguments;
+mod shop_import;
 mod shops;
 mod site_explanation;
 mod store;

@@ -13,6 +13,7 @@ use nestgate_wire::hash_with_label;
 use serde::{Deserialize, Serialize};
 
 use super::change_times::{ChangeTimes, MAX_SEQUENCE_COUNT, PackedTimes};
+use super::labels::{apply_table, encode_table};
 use super::{Inventory, encode_record};
 
 const INVENTORY_LABEL: &[u8] = b"nestgate inventory v1";
@@ -53,8 +54,9 @@ pub(super) enum CommitRecord {
     /// Of release 0.2.1, which names an ancestor by its sequence number alone.
     Unchained { times: PackedTimes, ancestry: Ancestry<u64>, signature: Signature },
     /// `body` starts with [`PackedTimes`] and an [`Ancestry`]. A later release can append fields: a
-    /// client verifies, hashes, stores and relays the bytes as they are.
-    Chained { body: Vec<u8>, signature: Signature },
+    /// client verifies, hashes, stores and relays the bytes as they are. The signature also covers
+    /// `labels`, the table of the shops' labels.
+    Chained { body: Vec<u8>, signature: Signature, labels: Vec<u8> },
 }
 
 impl CommitRecord {
@@ -65,11 +67,18 @@ impl CommitRecord {
                 let fields = encode_record(&(times, ancestry, inventory)).unwrap_or_default();
                 ([UNCHAINED_RECORD_LABEL, &fields].concat(), signature)
             }
-            Self::Chained { body, signature } => {
-                ([RECORD_LABEL, &hash_commit(inventory, body)].concat(), signature)
+            Self::Chained { body, signature, labels } => {
+                ([RECORD_LABEL, &hash_commit(inventory, body, labels)].concat(), signature)
             }
         };
         signer.verify_message(&message, signature).is_ok()
+    }
+
+    /// Exchanges the table of labels with `table`. Only a chained record has one.
+    pub(super) fn swap_labels(&mut self, table: &mut Vec<u8>) {
+        if let Self::Chained { labels, .. } = self {
+            std::mem::swap(labels, table);
+        }
     }
 
     fn decode_body(&self) -> Option<(PackedTimes, Ancestry)> {
@@ -165,7 +174,7 @@ impl SignedCommit {
     pub(super) fn new(
         (key, key_chain): (&SigningKey, KeyChain),
         sequence: u64,
-        inventory: Inventory,
+        mut inventory: Inventory,
         times: &ChangeTimes,
         ancestry: &Ancestry,
     ) -> anyhow::Result<Self> {
@@ -173,8 +182,10 @@ impl SignedCommit {
             key.sign_message(&build_inventory_message(&key_chain, sequence, &inventory)?);
         let signature = InventorySignature { key_chain, sequence, signature };
         let body = postcard::to_vec(&(times.pack(), ancestry))?;
-        let message = [RECORD_LABEL, &hash_commit(&signature, &body)].concat();
-        let record = CommitRecord::Chained { body, signature: key.sign_message(&message) };
+        let labels = encode_table(&inventory.shops)?;
+        inventory.shops.iter_mut().for_each(|shop| shop.labels = Default::default());
+        let message = [RECORD_LABEL, &hash_commit(&signature, &body, &labels)].concat();
+        let record = CommitRecord::Chained { body, signature: key.sign_message(&message), labels };
         Ok(Self { inventory, signature: Some(signature), record })
     }
 
@@ -199,13 +210,16 @@ impl SignedCommit {
     }
 
     /// Decodes the record without any verification.
-    pub(super) fn assume_signer(self, signer: VerifyingKey) -> Commit {
+    pub(super) fn assume_signer(mut self, signer: VerifyingKey) -> Commit {
         let sequence = self.signature.as_ref().map_or(0, |it| it.sequence);
         let (times, ancestry) = self.record.decode_body().unwrap_or_else(|| {
             (PackedTimes::new(sequence), Ancestry { start: sequence, ..Ancestry::default() })
         });
         let hash = match (&self.signature, &self.record) {
-            (Some(signature), CommitRecord::Chained { body, .. }) => hash_commit(signature, body),
+            (Some(signature), CommitRecord::Chained { body, labels, .. }) => {
+                apply_table(labels, &mut self.inventory.shops);
+                hash_commit(signature, body, labels)
+            }
             _ => Vec::new(),
         };
         let times = times.unpack(self.inventory.shops.len());
@@ -234,6 +248,11 @@ impl Commit {
 
     pub(super) fn get_key_chain(&self) -> KeyChain {
         self.signed.signature.as_ref().map(|it| it.key_chain.clone()).unwrap_or_default()
+    }
+
+    /// Whether its record says which labels the shops have. That of release 0.2.1 does not.
+    pub(super) fn has_label_table(&self) -> bool {
+        !self.hash.is_empty()
     }
 
     /// Release 0.2.1 drops a chained record from its copies.
@@ -286,9 +305,10 @@ fn build_inventory_message(
     Ok([INVENTORY_LABEL, &hash].concat())
 }
 
-fn hash_commit(signature: &InventorySignature, body: &[u8]) -> Vec<u8> {
+fn hash_commit(signature: &InventorySignature, body: &[u8], labels: &[u8]) -> Vec<u8> {
     let signature = encode_record(signature).expect("every field has a postcard form");
-    hash_with_label(RECORD_LABEL, &[&signature, body].concat()).to_vec()
+    let labels_hash = hash_with_label(RECORD_LABEL, labels);
+    hash_with_label(RECORD_LABEL, &[&signature, &labels_hash[..], body].concat()).to_vec()
 }
 
 #[cfg(test)]
@@ -328,15 +348,15 @@ mod tests {
     fn appended_field_of_a_later_release_is_verified_and_hashed() {
         let chain = build_chain(3);
         let (mut signed, signer) = (chain[2].signed.clone(), chain[2].signer);
-        let CommitRecord::Chained { mut body, signature } = signed.record else { panic!() };
+        let CommitRecord::Chained { mut body, signature, .. } = signed.record else { panic!() };
         body.extend(b"appended");
-        signed.record = CommitRecord::Chained { body: body.clone(), signature };
+        signed.record = CommitRecord::Chained { body: body.clone(), signature, labels: Vec::new() };
         assert!(signed.clone().verify(signer).unwrap().hash.is_empty());
 
-        let hash = hash_commit(signed.signature.as_ref().unwrap(), &body);
+        let hash = hash_commit(signed.signature.as_ref().unwrap(), &body, &[]);
         let signature =
             SigningKey::from_seed(KEY_SEED).sign_message(&[RECORD_LABEL, &hash].concat());
-        signed.record = CommitRecord::Chained { body, signature };
+        signed.record = CommitRecord::Chained { body, signature, labels: Vec::new() };
         let commit = signed.verify(signer).unwrap();
         assert!(
             commit.hash != chain[2].hash && commit.ancestry.commits == chain[2].ancestry.commits

@@ -17,7 +17,7 @@ pub(super) const MAX_SEQUENCE_COUNT: usize = 1024;
 /// The parts of a shop that are merged independently.
 #[derive(Clone, Copy)]
 pub(super) enum Part {
-    /// What an import sets: the name's spelling, the group and the prefixes.
+    /// What an import sets: the name's spelling, the group, the prefixes and the labels.
     Listing,
     Identity,
     Token,

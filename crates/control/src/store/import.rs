@@ -1,76 +1,97 @@
 //! Merges a CSV file, as spreadsheets save it, into the inventory.
 
+mod header;
+mod table;
+
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use ipnet::IpNet;
 use nestgate_policy::{MAX_SHOPS, normalize_name, parse_prefix, validate_name};
 use nestgate_wire::PublicKey;
+use serde::Serialize;
 
+pub use self::header::build_label_name;
+use self::header::{Column, parse_header, split_prefixes};
 use super::inventory::GatewayConflict;
-use super::{Assignments, Identity, Inventory, InventoryShop};
+use super::labels::MAX_LABEL_COUNT;
+use super::{Assignments, FieldChange, Identity, Inventory, InventoryShop, list_field_changes};
 
 /// The group of a new shop from a file with no `group` column.
 const DEFAULT_GROUP: &str = "default";
-/// The separators that spreadsheets use, depending on locale and export format.
-const DELIMITERS: [u8; 4] = *b",;\t|";
-/// The accepted headers of each column, without case, spaces and punctuation.
-const HEADERS: [(Column, &[&str]); 4] = [
-    (Column::Name, &["name", "shop", "shopname"]),
-    (Column::Group, &["group"]),
-    (Column::Prefixes, &["prefixes", "prefix", "lanprefixes", "lanprefix", "subnets", "subnet"]),
-    (Column::Key, &["key", "publickey"]),
-];
+
+/// How a file is read.
+#[derive(Clone, Debug, Default)]
+pub struct ImportOptions {
+    /// The headers of columns to skip. Their labels are removed.
+    pub ignored_columns: Vec<String>,
+    /// The headers of further columns with prefixes.
+    pub prefix_columns: Vec<String>,
+    /// Whether the shops and the labels that the file lacks are removed.
+    pub is_complete: bool,
+}
 
 /// The parsed rows of an inventory file.
 #[derive(Clone, Debug)]
 pub struct ShopImport {
     rows: Vec<Row>,
-    /// The headers of the unknown columns that were skipped, besides those that the caller named.
-    pub skipped_headers: Vec<String>,
+    is_complete: bool,
+    /// What the operator should know about the interpretation of the columns.
+    pub notices: Vec<String>,
 }
 
-/// How many rows had each effect.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// The effect of an import.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct ImportSummary {
-    /// Shops that were not in the inventory.
-    pub added: usize,
-    /// Shops whose group, prefixes or key changed.
-    pub updated: usize,
-    /// Shops that were already as listed.
+    /// The shops that differ afterwards.
+    pub changes: Vec<ShopChange>,
+    /// How many shops were already as listed.
     pub unchanged: usize,
-    /// Of all rows, those whose shop remains revoked.
+    /// Of all rows, how many have a shop that remains revoked.
     pub revoked: usize,
     /// The groups that had no shop before, in normalized form.
     pub new_groups: Vec<String>,
+    /// The labels that no shop had before.
+    pub new_labels: Vec<String>,
+}
+
+/// The effect of an import on one shop.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ShopChange {
+    /// The shop's name.
+    pub name: String,
+    /// What happens to it.
+    pub change: ChangeKind,
+    /// Its fields that change.
+    pub fields: Vec<FieldChange>,
+}
+
+/// What an import does to a shop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeKind {
+    /// It was absent or removed.
+    Added,
+    /// Its group, prefixes, key or labels change.
+    Updated,
+    /// The file lacks it.
+    Removed,
 }
 
 impl ShopImport {
-    /// Parses `text`. Rows above the header and empty rows are skipped. An unknown column is skipped too,
-    /// unless it resembles a missing one and is not in `ignored_columns`. Every error names its line.
-    pub fn parse(text: &str, ignored_columns: &[String]) -> anyhow::Result<Self> {
+    /// Parses `text`. Rows above the header and empty rows are skipped. An unknown column is a label,
+    /// unless it resembles a known one. Every error names its line.
+    pub fn parse(text: &str, options: &ImportOptions) -> anyhow::Result<Self> {
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
-        let find_table = |accepts_similar: bool| {
-            DELIMITERS.into_iter().find_map(|delimiter| {
-                let mut records = read_records(&text, delimiter);
-                let header = records.find(|(_, cells)| {
-                    let get_column = |cell: &String| {
-                        let similar = accepts_similar.then(|| find_similar_header(cell, cells));
-                        find_column(similar.flatten().unwrap_or(cell))
-                    };
-                    let has_column =
-                        |column| cells.iter().any(|cell| get_column(cell) == Some(column));
-                    has_column(Column::Name) && has_column(Column::Prefixes)
-                })?;
-                Some((delimiter, header, records))
-            })
+        let ((header_line, header), records) = table::read_table(&text, &options.prefix_columns)?;
+        let Some((last_line, last_cells)) = records.last() else {
+            bail!("no shop follows the header on line {header_line}")
         };
-        // In the second case, `parse_header` names the misspelt column.
-        let table = find_table(false).or_else(|| find_table(true));
-        let (delimiter, (header_line, header), records) =
-            table.context("no row is a header with the columns `name` and `prefixes`")?;
-        check_quotes(&text, delimiter)?;
-        let columns = parse_header(&header, ignored_columns)
+        ensure!(
+            !options.is_complete || text.ends_with('\n') || last_cells.len() >= header.len(),
+            "line {last_line}: the file ends within this row, so it may be truncated"
+        );
+        let columns = parse_header(&header, &records, options)
             .with_context(|| format!("line {header_line}"))?;
         let mut rows = Vec::new();
         let mut lines_by_name = HashMap::new();
@@ -82,37 +103,67 @@ impl ShopImport {
             ensure!(rows.len() < MAX_SHOPS, "line {line}: the limit is {MAX_SHOPS} shops");
             rows.push(row);
         }
-        ensure!(!rows.is_empty(), "no shop follows the header on line {header_line}");
-        let unknown = header.into_iter().zip(columns).filter(|(_, it)| *it == Column::Unknown);
-        Ok(Self { rows, skipped_headers: unknown.map(|(header, _)| header).collect() })
+        let (mut notices, mut prefix_headers) = (Vec::new(), Vec::new());
+        for (header, column) in header.iter().zip(columns) {
+            match column {
+                Column::Skipped(cause) => {
+                    notices.push(format!("ignoring the column {header:?}: {cause}"))
+                }
+                Column::Prefixes => prefix_headers.push(header),
+                _ => {}
+            }
+        }
+        if prefix_headers.len() > 1 {
+            notices.push(format!("reading prefixes from the columns {prefix_headers:?}"));
+        }
+        Ok(Self { rows, is_complete: options.is_complete, notices })
     }
 
-    /// Adds or updates each listed shop, and leaves the others as they are. After an error,
-    /// `inventory` must be discarded.
+    /// Adds or updates each listed shop, and removes the others if the file is complete. After an
+    /// error, `inventory` must be discarded.
     pub fn merge_into(&self, inventory: &mut Inventory) -> anyhow::Result<ImportSummary> {
         let find_index = inventory.build_index_lookup();
-        let mut lines_by_index = HashMap::new();
-        let list_groups = |inventory: &Inventory| -> BTreeSet<_> {
-            inventory.shops.iter().map(|shop| normalize_name(&shop.group)).collect()
-        };
-        let old_groups = list_groups(inventory);
+        let indexes = Vec::from_iter(self.rows.iter().map(|row| find_index(&row.name)));
+        let listed_indexes = BTreeSet::from_iter(indexes.iter().flatten().copied());
+        let unlisted =
+            Vec::from_iter((0..inventory.shops.len()).filter(|it| !listed_indexes.contains(it)));
+        let (old_groups, old_labels) = (list_groups(inventory), list_label_names(inventory));
         let mut summary = ImportSummary::default();
-        for row in &self.rows {
-            let index = find_index(&row.name);
-            let shop = merge_row(row, index.map(|index: usize| &inventory.shops[index]), inventory)
+        for index in unlisted.iter().copied().filter(|_| self.is_complete) {
+            let shop = inventory.shops[index].clone();
+            if !shop.is_removed() {
+                inventory.remove_shop(index);
+                let fields = list_field_changes(Some(&shop), &inventory.shops[index]);
+                summary.changes.push(ShopChange {
+                    name: shop.name,
+                    change: ChangeKind::Removed,
+                    fields,
+                });
+            }
+        }
+        // In a full inventory, a new shop takes the entry of a removed one.
+        let mut free_indexes = unlisted;
+        free_indexes.retain(|index| inventory.shops[*index].is_removed());
+        let mut lines_by_index = HashMap::new();
+        for (row, index) in self.rows.iter().zip(indexes) {
+            let existing = index.map(|index| &inventory.shops[index]);
+            let shop = merge_row(row, existing, self.is_complete, inventory)
                 .with_context(|| format!("line {}", row.line))?;
             summary.revoked += usize::from(shop.identity == Identity::Revoked);
-            lines_by_index.insert(index.unwrap_or(inventory.shops.len()), row.line);
+            if existing == Some(&shop) {
+                summary.unchanged += 1;
+            } else {
+                let existing = existing.filter(|shop| !shop.is_removed());
+                let change = existing.map_or(ChangeKind::Added, |_| ChangeKind::Updated);
+                let fields = list_field_changes(existing, &shop);
+                summary.changes.push(ShopChange { name: shop.name.clone(), change, fields });
+            }
+            let count = inventory.shops.len();
+            let index = index.or_else(|| free_indexes.pop_if(|_| count >= MAX_SHOPS));
+            lines_by_index.insert(index.unwrap_or(count), row.line);
             match index {
-                Some(index) if inventory.shops[index] == shop => summary.unchanged += 1,
-                Some(index) => {
-                    inventory.shops[index] = shop;
-                    summary.updated += 1;
-                }
-                None => {
-                    inventory.shops.push(shop);
-                    summary.added += 1;
-                }
+                Some(index) => inventory.shops[index] = shop,
+                None => inventory.shops.push(shop),
             }
         }
         inventory.build_roster().map_err(|error| {
@@ -122,6 +173,12 @@ impl ShopImport {
                 None => error.into(),
             }
         })?;
+        let labels = list_label_names(inventory);
+        ensure!(
+            labels.len() <= MAX_LABEL_COUNT,
+            "the inventory would have over {MAX_LABEL_COUNT} labels: {labels:?}; skip columns with --ignore-column"
+        );
+        summary.new_labels = labels.difference(&old_labels).cloned().collect();
         summary.new_groups = list_groups(inventory).difference(&old_groups).cloned().collect();
         Ok(summary)
     }
@@ -148,89 +205,21 @@ struct Row {
     group: Option<String>,
     prefixes: Vec<IpNet>,
     key: Option<PublicKey>,
+    /// An empty value removes the label.
+    labels: Vec<(String, String)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Column {
-    Name,
-    Group,
-    Prefixes,
-    Key,
-    /// The caller has named it.
-    Ignored,
-    Unknown,
-    /// It has no header, so its cells must be empty.
-    Unnamed,
+fn list_groups(inventory: &Inventory) -> BTreeSet<String> {
+    let shops = inventory.shops.iter().filter(|shop| !shop.is_removed());
+    BTreeSet::from_iter(shops.map(|shop| shop.group.as_str()))
+        .into_iter()
+        .map(normalize_name)
+        .collect()
 }
 
-/// Yields the line number and the trimmed cells of each row that is not empty.
-fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, Vec<String>)> {
-    let mut builder = csv::ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
-    // Reading valid UTF-8 from memory, with any number of cells per row, cannot fail.
-    let records = builder.from_reader(text.as_bytes()).into_records().flatten();
-    records.filter(|record| record.iter().any(|cell| !cell.is_empty())).map(|record| {
-        // A record's position precedes the blank lines that the reader skipped to reach it.
-        let line = record.position().map_or(0, |position| {
-            let rest = text.bytes().skip(position.byte() as usize);
-            position.line() + rest.take_while(|byte| *byte == b'\n').count() as u64
-        });
-        (line, record.iter().map(str::to_owned).collect())
-    })
-}
-
-/// Rejects a quoted cell that takes in the following rows, which the `csv` crate reads silently:
-/// one that the file ends in, or one of several lines that ends at the opening quote of another.
-fn check_quotes(text: &str, delimiter: u8) -> anyhow::Result<()> {
-    let separators = [char::from(delimiter), '\n'];
-    let mut rest = text;
-    loop {
-        if let Some(content) = rest.strip_prefix('"') {
-            let mut quotes = content.match_indices('"').map(|(index, _)| index + 1);
-            let mut end = quotes.next();
-            while end.is_some_and(|end| content[end..].starts_with('"')) {
-                end = quotes.nth(1);
-            }
-            let end = end.filter(|end| {
-                let next = content[*end..].trim_start_matches(' ').chars().next();
-                next.is_none_or(|it| separators.contains(&it)) || !content[..*end].contains('\n')
-            });
-            let Some(end) = end else {
-                let line = 1 + text[..text.len() - rest.len()].matches('\n').count();
-                bail!("line {line}: a cell starts with a quote that is not closed");
-            };
-            rest = &content[end..];
-        }
-        match rest.split_once(separators) {
-            Some((_, next_cell)) => rest = next_cell,
-            None => return Ok(()),
-        }
-    }
-}
-
-fn parse_header(cells: &[String], ignored_columns: &[String]) -> anyhow::Result<Vec<Column>> {
-    let mut columns = Vec::new();
-    for cell in cells {
-        let is_ignored =
-            ignored_columns.iter().any(|name| normalize_header(name) == normalize_header(cell));
-        let column = match find_column(cell) {
-            _ if is_ignored => Column::Ignored,
-            Some(column) if columns.contains(&column) => {
-                bail!("the column {cell:?} has the same meaning as an earlier one")
-            }
-            Some(column) => column,
-            None if cell.is_empty() => Column::Unnamed,
-            None => match find_similar_header(cell, cells) {
-                Some(expected) => bail!(
-                    "unknown column {cell:?}: rename it to {expected:?}, or to skip it, pass \
-                     --ignore-column {cell:?}"
-                ),
-                None => Column::Unknown,
-            },
-        };
-        columns.push(column);
-    }
-    Ok(columns)
+fn list_label_names(inventory: &Inventory) -> BTreeSet<String> {
+    let names = inventory.shops.iter().flat_map(|shop| shop.labels.iter().map(|(name, _)| name));
+    BTreeSet::from_iter(names).into_iter().map(str::to_owned).collect()
 }
 
 fn parse_row(line: u64, cells: &[String], columns: &[Column]) -> anyhow::Result<Row> {
@@ -247,25 +236,41 @@ fn parse_row(line: u64, cells: &[String], columns: &[Column]) -> anyhow::Result<
     let name = name.map_err(|cause| anyhow!("name: {cause}"))?;
     let group = get_cell(Column::Group).map(parse_name).transpose();
     let group = group.map_err(|cause| anyhow!("group: {cause}"))?;
-    let prefixes = get_cell(Column::Prefixes)
-        .unwrap_or_default()
-        .split(|character: char| character.is_whitespace() || ",;|".contains(character))
-        .filter(|text| !text.is_empty())
-        .map(parse_prefix)
-        .collect::<Result<Vec<_>, _>>()
-        .map_err(|cause| anyhow!("prefixes: {cause}"))?;
+    let (mut prefixes, mut labels) = (Vec::new(), Vec::new());
+    for (index, column) in columns.iter().enumerate() {
+        let cell = cells.get(index).map_or("", String::as_str);
+        match column {
+            // Spreadsheets mark a LAN that a shop lacks in these ways.
+            Column::Prefixes
+                if ["-", "\u{2013}", "n/a", "none"].contains(&&*cell.to_lowercase()) => {}
+            Column::Prefixes => prefixes.extend(split_prefixes(cell).map(parse_prefix)),
+            Column::Label(name) => {
+                let words = cell.split(|it: char| it.is_whitespace() || it.is_control());
+                labels.push((
+                    name.clone(),
+                    Vec::from_iter(words.filter(|it| !it.is_empty())).join(" "),
+                ));
+            }
+            Column::Ignored(name) => labels.insert(0, (name.clone(), String::new())),
+            _ => {}
+        }
+    }
+    let prefixes: Result<Vec<_>, _> = prefixes.into_iter().collect();
+    let prefixes = prefixes.map_err(|cause| anyhow!("prefixes: {cause}"))?;
     ensure!(!prefixes.is_empty(), "prefixes: shop {name:?} has none");
     let key = get_cell(Column::Key).filter(|text| !text.is_empty()).map(str::parse);
-    Ok(Row { line, name, group, prefixes, key: key.transpose().context("key")? })
+    Ok(Row { line, name, group, prefixes, key: key.transpose().context("key")?, labels })
 }
 
 fn merge_row(
     row: &Row,
     existing: Option<&InventoryShop>,
+    is_complete: bool,
     inventory: &Inventory,
 ) -> anyhow::Result<InventoryShop> {
     let previous = existing.map_or(Identity::Pending, |shop| shop.identity);
     let identity = match (previous, row.key) {
+        (_, None) if existing.is_some_and(InventoryShop::is_removed) => Identity::Pending,
         (_, None) => previous,
         // An old file must not undo a revocation.
         (Identity::Revoked, Some(key)) if inventory.revoked_keys.contains(&key) => previous,
@@ -275,37 +280,20 @@ fn merge_row(
         (_, Some(key)) => Identity::Enrolled(key),
     };
     let group = row.group.as_ref().or(existing.map(|shop| &shop.group));
+    // Another order of the columns changes nothing.
+    let reordered = existing.filter(|shop| {
+        shop.prefixes.len() == row.prefixes.len()
+            && shop.prefixes.iter().all(|it| row.prefixes.contains(it))
+    });
+    let kept_labels = existing.filter(|_| !is_complete).into_iter().flat_map(|it| it.labels.iter());
+    let labels = row.labels.iter().map(|(name, value)| (name.as_str(), value.as_str()));
     Ok(InventoryShop {
+        labels: kept_labels.chain(labels).collect(),
         // Acknowledgements are recorded under the spelling of the first import.
         name: existing.map_or(&row.name, |shop| &shop.name).clone(),
         group: group.map_or(DEFAULT_GROUP, String::as_str).to_owned(),
-        prefixes: row.prefixes.clone(),
+        prefixes: reordered.map_or(&row.prefixes, |shop| &shop.prefixes).clone(),
         identity,
         token: existing.and_then(|shop| shop.token).filter(|_| identity == previous),
     })
-}
-
-fn find_column(header: &str) -> Option<Column> {
-    let header = normalize_header(header);
-    HEADERS.iter().find(|(_, names)| names.contains(&header.as_str())).map(|(column, _)| *column)
-}
-
-/// The column that `header` may be a misspelling or a longer name of, if `headers` lacks it.
-fn find_similar_header(header: &str, headers: &[String]) -> Option<&'static str> {
-    let words = header.split(|character: char| !character.is_alphanumeric());
-    let texts: Vec<_> = words.chain([header]).map(normalize_header).collect();
-    // One edit in a short name, and two from five letters on, as in "Grupo".
-    let is_similar = |name: &&str| {
-        let max_distance = if name.len() < 5 { 1 } else { 2 };
-        texts.iter().any(|text| {
-            text.ends_with(name) || strsim::damerau_levenshtein(text, name) <= max_distance
-        })
-    };
-    let is_missing = |column| headers.iter().all(|other| find_column(other) != Some(column));
-    let mut missing = HEADERS.iter().filter(|(column, _)| is_missing(*column));
-    missing.find(|(_, names)| names.iter().any(is_similar)).map(|(_, names)| names[0])
-}
-
-fn normalize_header(header: &str) -> String {
-    normalize_name(header).chars().filter(|character| character.is_alphanumeric()).collect()
 }

@@ -11,6 +11,8 @@ use nestgate_policy::{
 use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
+use super::Labels;
+
 /// The shops, from which the [`Roster`] is derived.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
@@ -38,6 +40,43 @@ pub struct InventoryShop {
     pub identity: Identity,
     /// The last token that was issued for it.
     pub token: Option<EnrollmentToken>,
+    /// The further columns of its row. They are stored apart from the other fields.
+    #[serde(skip)]
+    pub labels: Labels,
+}
+
+/// One field of a shop that differs between two inventories. An absent value is `None`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct FieldChange {
+    /// `enrollment`, `key`, `group`, `prefixes` or the name of a label.
+    pub field: String,
+    /// The earlier value.
+    pub before: Option<String>,
+    /// The later value.
+    pub after: Option<String>,
+}
+
+/// The fields that differ between `before` and `after`, without the token.
+pub fn list_field_changes(
+    before: Option<&InventoryShop>,
+    after: &InventoryShop,
+) -> Vec<FieldChange> {
+    let mut changes: Vec<FieldChange> = Vec::new();
+    for (field, value) in before.into_iter().flat_map(InventoryShop::iter_fields) {
+        changes.push(FieldChange { field: field.to_owned(), before: Some(value), after: None });
+    }
+    for (field, value) in after.iter_fields() {
+        match changes.iter_mut().find(|change| change.field == field) {
+            Some(change) => change.after = Some(value),
+            None => changes.push(FieldChange {
+                field: field.to_owned(),
+                before: None,
+                after: Some(value),
+            }),
+        }
+    }
+    changes.retain(|change| change.before != change.after);
+    changes
 }
 
 /// The state of a shop's key.
@@ -139,6 +178,14 @@ impl Inventory {
         self.shops[index].token = None;
     }
 
+    /// Revokes the shop at `index`, and deletes all but its name and group. The entry overrides
+    /// a branch that a rollback of the store brings back, and keeps the shop's history readable.
+    pub fn remove_shop(&mut self, index: usize) {
+        self.revoke_shop(index);
+        self.shops[index].prefixes.clear();
+        self.shops[index].labels = Labels::default();
+    }
+
     /// Ends the dispute of the shop at `index`. If `is_accepted`, the disputed key replaces the shop's
     /// key and its token.
     pub fn resolve_dispute(&mut self, index: usize, is_accepted: bool) -> anyhow::Result<()> {
@@ -179,6 +226,7 @@ impl Inventory {
     /// Checks the shops against each other, and against the store's policy if it has one.
     pub(super) fn validate(&self, policy: Option<&SignedPolicy>) -> anyhow::Result<()> {
         self.build_roster()?;
+        super::labels::encode_table(&self.shops)?;
         let Some(signed) = policy else { return Ok(()) };
         self.check_against_policy(&Policy::parse(signed.version(), signed.get_text()?)?)
     }
@@ -204,6 +252,33 @@ impl Inventory {
 }
 
 impl InventoryShop {
+    /// Whether it is the entry that [`Inventory::remove_shop`] leaves.
+    pub fn is_removed(&self) -> bool {
+        self.identity == Identity::Revoked && self.prefixes.is_empty()
+    }
+
+    /// `pending`, `enrolled`, `revoked` or `removed`.
+    pub fn get_state_name(&self) -> &'static str {
+        match self.identity {
+            _ if self.is_removed() => "removed",
+            Identity::Pending => "pending",
+            Identity::Enrolled(_) => "enrolled",
+            Identity::Revoked => "revoked",
+        }
+    }
+
+    fn iter_fields(&self) -> impl Iterator<Item = (&str, String)> {
+        let prefixes = Vec::from_iter(self.prefixes.iter().map(IpNet::to_string)).join(" ");
+        let fields = [
+            ("enrollment", self.get_state_name().to_owned()),
+            ("group", self.group.clone()),
+            ("prefixes", prefixes),
+            ("key", self.get_key().map(|key| key.to_string()).unwrap_or_default()),
+        ];
+        let labels = self.labels.iter().map(|(name, value)| (name, value.to_owned()));
+        fields.into_iter().filter(|field| !field.1.is_empty()).chain(labels)
+    }
+
     /// The key of an enrolled shop.
     pub fn get_key(&self) -> Option<PublicKey> {
         match self.identity {
@@ -215,6 +290,7 @@ impl InventoryShop {
 
 impl From<ShopRecord> for InventoryShop {
     fn from(ShopRecord { name, key, group, prefixes }: ShopRecord) -> Self {
-        Self { name, group, prefixes, identity: Identity::Enrolled(key), token: None }
+        let identity = Identity::Enrolled(key);
+        Self { name, group, prefixes, identity, token: None, labels: Labels::default() }
     }
 }

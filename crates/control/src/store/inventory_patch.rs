@@ -1,6 +1,6 @@
 //! Stores the inventory as an immutable base and a small patch, so that a revocation writes a few
 //! kilobytes. A compare-and-swap of the patch, which names its base, commits both. The signature
-//! and the commit's record follow the patch in the same value.
+//! and the commit's record follow the patch in the same value. The table of labels follows the base.
 
 use std::sync::Arc;
 
@@ -9,11 +9,10 @@ use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use super::backend::Precondition;
-use super::chain::SignedCommit;
+use super::chain::{CommitRecord, SignedCommit};
 use super::verified_inventory::VerifiedInventory;
 use super::{
-    BASE_PREFIX, INVENTORY_KEY, Inventory, InventoryShop, Store, decode_record, encode_record,
-    split_record,
+    BASE_PREFIX, INVENTORY_KEY, Inventory, InventoryShop, Store, encode_record, split_record,
 };
 
 /// A change that needs a longer patch writes a new base. The square root of 4,200 shops minimizes
@@ -31,12 +30,24 @@ struct Patch {
     revoked_keys: Vec<PublicKey>,
 }
 
+#[derive(Default)]
+struct Base {
+    inventory: Inventory,
+    labels: Vec<u8>,
+}
+
+impl Base {
+    fn decode(bytes: &[u8]) -> anyhow::Result<Self> {
+        split_record(bytes).map(|(inventory, labels)| Self { inventory, labels: labels.to_vec() })
+    }
+}
+
 /// What a client remembers between reads.
 #[derive(Default)]
 pub(super) struct InventoryCache {
     /// The key and the content of the base that was read last.
     base_key: String,
-    base: Arc<Inventory>,
+    base: Arc<Base>,
     pub(super) verified: Option<Arc<VerifiedInventory>>,
     /// The identity of the copy on the disk, when it was last read or written.
     pub(super) copy_identity: Option<[u8; 8]>,
@@ -53,7 +64,7 @@ pub(super) struct StoredInventory {
     /// Whether the patch was copied into the store.
     pub(super) is_restored: bool,
     patch: Patch,
-    base: Arc<Inventory>,
+    base: Arc<Base>,
 }
 
 impl Store {
@@ -84,7 +95,7 @@ impl Store {
             let base_key = patch.get_base_key();
             if cache.base_key != base_key {
                 let base = self.backend.read_untrusted(&base_key)?;
-                cache.base = match base.map(|it| decode_record(&it.value)) {
+                cache.base = match base.map(|it| Base::decode(&it.value)) {
                     Some(Ok(base)) => Arc::new(base),
                     Some(Err(error)) => return build_result(Err(error)),
                     None if patch.generation == 0 => Arc::default(),
@@ -103,8 +114,9 @@ impl Store {
             let content = signature.map(|parts| {
                 let (signature, rest) = parts.unzip();
                 let record = rest.and_then(|rest| postcard::take_from_bytes(rest).ok());
-                let record = record.map(|(record, _)| record).unwrap_or_default();
-                SignedCommit { inventory: patch.apply_to(&cache.base), signature, record }
+                let mut record: CommitRecord = record.map(|(record, _)| record).unwrap_or_default();
+                record.swap_labels(&mut cache.base.labels.clone());
+                SignedCommit { inventory: patch.apply_to(&cache.base.inventory), signature, record }
             });
             let base = Arc::clone(&cache.base);
             return Ok(StoredInventory { content, revision, is_restored, patch, base });
@@ -120,31 +132,33 @@ impl Store {
         mut preconditions: Vec<Precondition>,
     ) -> anyhow::Result<bool> {
         let Patch { generation, nonce, .. } = state.patch;
+        let (base, mut record, mut labels) = (&state.base.inventory, record.clone(), Vec::new());
+        record.swap_labels(&mut labels);
         let shops = inventory.shops.iter().enumerate();
-        let shops = shops.filter(|(index, shop)| state.base.shops.get(*index) != Some(shop));
+        let shops = shops.filter(|(index, shop)| base.shops.get(*index) != Some(shop));
         let mut patch = Patch {
             generation,
             nonce,
             shops: shops.map(|(index, shop)| (index, shop.clone())).collect(),
-            revoked_keys: (&inventory.revoked_keys - &state.base.revoked_keys)
-                .into_iter()
-                .collect(),
+            revoked_keys: (&inventory.revoked_keys - &base.revoked_keys).into_iter().collect(),
         };
         let needs_base = patch.shops.len().max(patch.revoked_keys.len()) > MAX_PATCH_LENGTH
             || state.content.is_err()
-            || patch.apply_to(&state.base) != *inventory;
+            || labels != state.base.labels
+            || patch.apply_to(base) != *inventory;
         if needs_base {
             patch = Patch {
                 generation: generation.saturating_add(1),
                 nonce: rand::random(),
                 ..Patch::default()
             };
-            self.backend.write(&patch.get_base_key(), &encode_record(inventory)?)?;
+            self.backend
+                .write(&patch.get_base_key(), &[encode_record(inventory)?, labels].concat())?;
         }
         let signature = signature.as_ref().context("the commit has no signature")?;
         // The variant of the record replaces a format byte.
-        let value =
-            [encode_record(&patch)?, encode_record(signature)?, postcard::to_vec(record)?].concat();
+        let value = [encode_record(&patch)?, encode_record(signature)?, postcard::to_vec(&record)?]
+            .concat();
         preconditions.push(Precondition::new(INVENTORY_KEY, state.revision));
         let is_committed = self.backend.commit_value(INVENTORY_KEY, &value, &preconditions)?;
         if is_committed && needs_base {

@@ -52,6 +52,9 @@ impl MergedInventory {
         let heads = Vec::from_iter(commits.iter().filter(|it| is_head(it, commits)).cloned());
         heads.iter().skip(1).for_each(|head| merged.add_changes(head));
         let mut is_needed = Vec::from_iter(commits.iter().map(|it| heads.contains(it)));
+        if let Some(index @ 1..) = commits.iter().position(|it| it.has_label_table()) {
+            is_needed[index] |= merged.add_labels(&commits[index]);
+        }
         for (commit, is_needed) in commits.iter().zip(&mut is_needed).skip(1) {
             // A retired key may be a stolen one.
             *is_needed |= match commit.signer == newest.signer {
@@ -113,6 +116,17 @@ impl MergedInventory {
                 }
             }
         }
+    }
+
+    /// Keeps the labels across commits by release 0.2.1, and returns whether there are any.
+    fn add_labels(&mut self, other: &Commit) -> bool {
+        let shops = &other.get_inventory().shops;
+        for (shop, index) in shops.iter().zip(self.match_shops(other)) {
+            if let Some(index) = index {
+                self.inventory.shops[index].labels = shop.labels.clone();
+            }
+        }
+        shops.iter().any(|shop| shop.labels != Default::default())
     }
 
     /// Returns whether the newest commit lacks one. So can a commit whose ancestry is cut off.

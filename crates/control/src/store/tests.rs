@@ -127,6 +127,7 @@ fn delayed_write_does_not_lower_an_acknowledged_version() {
 fn commit_shops(operator: &Store, shop_count: u8) -> Vec<SigningKey> {
     let token_keys: Vec<_> = (0..shop_count).map(|it| SigningKey::from_seed([it; 32])).collect();
     let build_shop = |(index, token_key): (u8, &SigningKey)| InventoryShop {
+        labels: Labels::default(),
         name: format!("shop-{index}"),
         group: "default".to_owned(),
         prefixes: Vec::new(),
@@ -230,7 +231,14 @@ fn add_shop(inventory: &mut Inventory, name: &str, prefix: &str, key_seed: u8) {
     let (name, group) = (name.to_owned(), "default".to_owned());
     let identity = Identity::Enrolled(create_device_key(key_seed));
     let prefixes = vec![prefix.parse().unwrap()];
-    inventory.shops.push(InventoryShop { name, group, prefixes, identity, token: None });
+    inventory.shops.push(InventoryShop {
+        name,
+        group,
+        prefixes,
+        identity,
+        token: None,
+        labels: Labels::default(),
+    });
 }
 
 #[test]
@@ -590,7 +598,11 @@ fn unchanged_import_overrides_an_earlier_lost_one() {
     change_inventory(&first, |inventory| inventory.shops[0].group = "lost".to_owned());
     roll_back();
     std::thread::sleep(Duration::from_millis(5));
-    let import = ShopImport::parse("name,group,prefixes\nshop,default,10.1.0.0/24", &[]).unwrap();
+    let import = ShopImport::parse(
+        "name,group,prefixes\nshop,default,10.1.0.0/24",
+        &ImportOptions::default(),
+    )
+    .unwrap();
     let assignments = import.list_assignments();
     second.assign_shops(&create_policy_key(), &assignments, |it| import.merge_into(it)).unwrap();
     assert_eq!(first.read_inventory().unwrap().shops[0].group, "default");
@@ -707,7 +719,14 @@ fn claim_is_refused_if_its_token_is_revoked_before_the_write() {
     let operator = open_store(&directory, "operator");
     let commit_shop = move |identity, token| {
         let (name, group) = ("shop".to_owned(), "default".to_owned());
-        let shop = InventoryShop { name, group, prefixes: Vec::new(), identity, token };
+        let shop = InventoryShop {
+            name,
+            group,
+            prefixes: Vec::new(),
+            identity,
+            token,
+            labels: Labels::default(),
+        };
         operator.update_inventory(&create_policy_key(), |inventory| {
             inventory.shops = vec![shop.clone()];
             Ok(())
@@ -834,5 +853,32 @@ fn random_forks_converge_and_lose_no_import_or_revocation() {
             let verified = operator.read_inventory_state().unwrap().verified;
             assert_eq!((verified.commits.len(), verified.build_inventory()), (1, expected.clone()));
         }
+    }
+}
+
+#[test]
+fn labels_and_removals_outlast_a_rollback() {
+    let directory = TempDir::new().unwrap();
+    let [first, second] = ["first", "second"].map(|it| open_store(&directory, it));
+    let import_text = |store: &Store, text: &str, is_complete: bool| {
+        std::thread::sleep(Duration::from_millis(5));
+        let options = ImportOptions { is_complete, ..ImportOptions::default() };
+        let import = ShopImport::parse(text, &options).unwrap();
+        let assignments = import.list_assignments();
+        store.assign_shops(&create_policy_key(), &assignments, |it| import.merge_into(it)).unwrap();
+    };
+    import_text(&first, "name,prefixes,region\na,10.1.0.0/24,N\nb,10.2.0.0/24,N\n", false);
+    let roll_back = take_snapshot(&directory);
+    let base_key = format!("{BASE_PREFIX}{}", first.backend.list_names(BASE_PREFIX).unwrap()[0]);
+    let base = first.backend.read(&base_key).unwrap().unwrap();
+    import_text(&first, "name,prefixes,region\na,10.1.0.0/24,S\n", true);
+    first.backend.write(&base_key, &base.value).unwrap();
+    roll_back();
+    import_text(&second, "name,prefixes,region\nc,10.3.0.0/24,W\n", false);
+    for store in [first, second] {
+        let shops = store.read_inventory().unwrap().shops;
+        let found =
+            Vec::from_iter(shops.iter().map(|it| (it.labels.get("region"), it.is_removed())));
+        assert_eq!(found, [(Some("S"), false), (None, true), (Some("W"), false)]);
     }
 }

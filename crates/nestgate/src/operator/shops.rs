@@ -1,12 +1,9 @@
 //! `nestgate shops`.
 
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
-use nestgate_control::config::read_text_file;
 use nestgate_control::enrollment::issue_token;
-use nestgate_control::store::{Assignments, Identity, ImportSummary, Inventory, ShopImport};
+use nestgate_control::store::{Assignments, Identity};
 use serde_json::json;
 
 use super::{Operator, OperatorArguments};
@@ -23,18 +20,12 @@ pub(crate) struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Add or update the shops in a CSV file: all of them, or none if a row is invalid.
-    Import {
-        /// A table with the columns name and prefixes, and optionally group and key.
-        file: PathBuf,
-        /// Skip the column with this header, even if it resembles a known one. Repeatable.
-        #[arg(long, value_name = "HEADER")]
-        ignore_column: Vec<String>,
-        /// Report the effect without changing the store.
-        #[arg(long)]
-        dry_run: bool,
-    },
+    Import(super::shop_import::Arguments),
     /// List the shops.
     List {
+        /// Also list the shops that an import has removed.
+        #[arg(long)]
+        all: bool,
         /// Print JSON.
         #[arg(long)]
         json: bool,
@@ -78,10 +69,8 @@ enum Command {
 pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let operator = Operator::open(&arguments.operator)?;
     match arguments.command {
-        Command::Import { file, ignore_column, dry_run } => {
-            import_shops(&operator, &file, &ignore_column, dry_run)
-        }
-        Command::List { json } => list_shops(&operator, json),
+        Command::Import(arguments) => super::shop_import::import_shops(&operator, &arguments),
+        Command::List { all, json } => list_shops(&operator, all, json),
         Command::Revoke { names } => {
             let key = operator.read_signing_key()?;
             operator.store.assign_shops(
@@ -107,62 +96,26 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-fn import_shops(
-    operator: &Operator,
-    file: &Path,
-    ignored_columns: &[String],
-    dry_run: bool,
-) -> anyhow::Result<()> {
-    let describe_failure = || format!("nothing was imported: {}", file.display());
-    let text = read_text_file(file)?;
-    let import = ShopImport::parse(&text, ignored_columns).with_context(describe_failure)?;
-    for header in &import.skipped_headers {
-        eprintln!("notice: ignoring the column {header:?}");
-    }
-    let store = &operator.store;
-    let merge_rows = |inventory: &mut Inventory| {
-        let summary = import.merge_into(inventory)?;
-        store.validate_inventory(inventory).map_err(|error| import.locate_error(error))?;
-        anyhow::Ok(summary)
-    };
-    let merge_rows =
-        |inventory: &mut Inventory| merge_rows(inventory).with_context(describe_failure);
-    let ImportSummary { added, updated, unchanged, revoked, new_groups } = if dry_run {
-        merge_rows(&mut store.read_inventory()?)?
-    } else {
-        store.assign_shops(&operator.read_signing_key()?, &import.list_assignments(), merge_rows)?
-    };
-    if revoked > 0 {
-        eprintln!("warning: listed shops that remain revoked: {revoked}");
-    }
-    if !new_groups.is_empty() {
-        // A misspelled group would escape the rules of the intended one.
-        eprintln!("new groups: {new_groups:?}");
-    }
-    let prefix = if dry_run { "dry run: " } else { "" };
-    print_line(format_args!("{prefix}{added} added, {updated} updated, {unchanged} unchanged"))
-}
-
-fn list_shops(operator: &Operator, json: bool) -> anyhow::Result<()> {
+fn list_shops(operator: &Operator, includes_removed: bool, json: bool) -> anyhow::Result<()> {
     let inventory = operator.store.read_inventory()?;
     let acknowledgements = operator.store.read_acknowledgements(&inventory.build_roster()?)?;
-    let entries = inventory.shops.iter().enumerate().map(|(index, shop)| {
-        let disputed_key = inventory.disputes.get(&index);
-        let (state, key) = match shop.identity {
-            _ if disputed_key.is_some() => ("disputed", None),
-            Identity::Pending => ("pending", None),
-            Identity::Enrolled(key) => ("enrolled", Some(key)),
-            Identity::Revoked => ("revoked", None),
-        };
-        (shop, state, [key, disputed_key.copied()], acknowledgements.get(&shop.name))
-    });
+    let entries = inventory.shops.iter().enumerate();
+    let entries =
+        entries.filter(|(_, shop)| includes_removed || !shop.is_removed()).map(|(index, shop)| {
+            let disputed_key = inventory.disputes.get(&index);
+            let (state, key) = match disputed_key {
+                Some(_) => ("disputed", None),
+                None => (shop.get_state_name(), shop.get_key()),
+            };
+            (shop, state, [key, disputed_key.copied()], acknowledgements.get(&shop.name))
+        });
     if json {
         let entries = entries.map(|(shop, state, [key, disputed_key], version)| {
             let open_token = shop.token.filter(|token| !token.is_used);
             json!({
                 "name": shop.name, "group": shop.group, "state": state, "prefixes": shop.prefixes,
                 "key": key, "disputed_key": disputed_key, "acknowledged": version,
-                "token_expires_at": open_token.map(|token| token.expires_at),
+                "token_expires_at": open_token.map(|token| token.expires_at), "labels": shop.labels,
             })
         });
         return print_line(entries.collect::<serde_json::Value>());
@@ -187,6 +140,11 @@ fn issue_tokens(operator: &Operator, name: Option<&str>, lifetime: Duration) -> 
                 .filter(|index| inventory.shops[*index].identity == Identity::Pending)
                 .collect(),
         };
+        if let Some(shop) =
+            indexes.iter().map(|it| &inventory.shops[*it]).find(|it| it.is_removed())
+        {
+            anyhow::bail!("shop {:?} was removed; import it again first", shop.name);
+        }
         let rows = indexes.into_iter().map(|index| {
             let token = issue_token(inventory, index, &policy, policy_key, lifetime);
             [inventory.shops[index].name.clone(), token.to_text()]

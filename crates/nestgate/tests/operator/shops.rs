@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use nestgate_wire::PublicKey;
+use serde_json::json;
 
 use crate::fixture::Fixture;
 
@@ -69,10 +70,16 @@ fn invalid_row_is_named_and_nothing_is_imported() {
     fixture.write_file("bad.csv", b"name,prefixes\nK\xf6ln,10.2.0.0/24\n");
     fixture.assert_output("shops import bad.csv", 2, "bad.csv: line 2: invalid UTF-8");
     fixture.write_file("bad.csv", "name,Manager,prefixes\nx,Kim,10.2.0.0/24\n");
-    fixture.assert_output("shops import bad.csv --dry-run", 0, "ignoring the column \"Manager\"");
-    for (header, expected) in
-        [("Gruop", "group"), ("Groups", "group"), ("ShopGroup", "group"), ("Pub. kye", "key")]
-    {
+    fixture.assert_output("shops import bad.csv --dry-run", 0, r#"new labels: ["manager"]"#);
+    for (header, expected) in [
+        ("Gruop", "group"),
+        ("Groups", "group"),
+        ("ShopGroup", "group"),
+        ("Pub. kye", "key"),
+        ("Carier", "carrier"),
+        ("LTE cirquit ID", "lte circuit"),
+        ("Satelite ISP", "satellite carrier"),
+    ] {
         fixture.write_file("similar.csv", format!("name,{header},prefixes\nx,Kim,10.2.0.0/24\n"));
         let message = format!("line 1: unknown column {header:?}: rename it to {expected:?}");
         fixture.assert_output("shops import similar.csv", 2, &message);
@@ -81,7 +88,11 @@ fn invalid_row_is_named_and_nothing_is_imported() {
     fixture.assert_output("shops import similar.csv", 2, "\"Nmae\": rename it to \"name\"");
     let text = "name,group,Group manager,Remarks,prefixes\nx,a,Kim,new,10.2.0.0/24\n";
     fixture.write_file("remarks.csv", text);
-    fixture.assert_output("shops import remarks.csv --dry-run", 0, "the column \"Remarks\"");
+    fixture.assert_output(
+        "shops import remarks.csv --dry-run",
+        0,
+        r#"["group_manager", "remarks"]"#,
+    );
     assert_eq!(fixture.run_command("shops list --json"), before);
     fixture.assert_output("shops import bad.csv --ignore-column manager", 0, "1 added");
 }
@@ -121,4 +132,93 @@ fn unclosed_quote_in_an_ignored_column_is_an_error() {
             expected,
         );
     }
+}
+
+fn list_shops(fixture: &Fixture) -> Vec<serde_json::Value> {
+    serde_json::from_str(&fixture.run_command("shops list --all --json")).unwrap()
+}
+
+#[test]
+fn other_columns_are_labels_and_several_have_prefixes() {
+    let fixture = Fixture::new("--shops 0");
+    let text = "Shop;Till subnet;Prefix 2;Cameras;WAN subnet;Phone prefix;Fibre ISP;Circuit ID (4G);\
+                Backup carrier;Carrier phone;Cashier;#;Notes\n\
+                a;10.1.0.0/24;-;10.3.0.0/24;192.0.2.0/30;+49;Telia;C-1;O2;110;\"Kim\n\u{1b}<b>\";1;";
+    fixture.write_file("shops.csv", format!("{text}{}", "x".repeat(257)));
+    let notice = "ignoring the column \"Notes\": its cell on line 2 has over 256 bytes";
+    fixture.assert_output("shops import shops.csv --prefix-column cameras", 0, notice);
+    // A later commit that changes no label keeps them all.
+    fixture.run_command("shops token a");
+    let shop = &list_shops(&fixture)[0];
+    assert_eq!(shop["prefixes"], json!(["10.1.0.0/24", "10.3.0.0/24"]));
+    let expected = json!({
+        "wan_subnet": "192.0.2.0/30", "phone_prefix": "+49", "fiber_carrier": "Telia",
+        "lte_circuit": "C-1", "uplink_2_carrier": "O2", "carrier_phone": "110", "cashier": "Kim <b>",
+    });
+    assert_eq!(shop["labels"], expected);
+    fixture.write_file("shops.csv", "name,Till subnet,Guest subnte\na,10.1.0.0/24,10.2.0.0/24\n");
+    fixture.assert_output("shops import shops.csv", 2, "line 1: unknown column \"Guest subnte\"");
+}
+
+#[test]
+fn preview_shows_each_changed_field() {
+    let fixture = Fixture::new("--shops 0");
+    fixture.write_file(
+        "shops.csv",
+        "name,prefixes,region,pin,floor\na,10.1.0.0/24 10.2.0.0/24,N,7,1\n",
+    );
+    fixture.run_command("shops import shops.csv");
+    fixture
+        .write_file("shops.csv", "name,prefixes,region,pin\na,10.1.0.0/24,S,7\nb,10.3.0.0/24,,\n");
+    let expected = "~ a: prefixes: \"10.1.0.0/24 10.2.0.0/24\" -> \"10.1.0.0/24\"\n\
+                    ~ a: pin: \"7\" -> none\n~ a: region: \"N\" -> \"S\"\n\
+                    + b: enrollment=\"pending\" group=\"default\" prefixes=\"10.3.0.0/24\"\n\
+                    dry run: 1 added, 1 updated, 0 unchanged";
+    fixture.assert_output("shops import shops.csv --dry-run --ignore-column PIN", 0, expected);
+    let expected = r#"{"field":"floor","before":"1","after":null}"#;
+    fixture.assert_output("shops import shops.csv --remove-missing --json", 0, expected);
+}
+
+#[test]
+fn only_a_confirmed_number_of_missing_shops_is_removed() {
+    let fixture = Fixture::new("--shops 0");
+    let complete = build_inventory(30);
+    fixture.write_file("complete.csv", &complete);
+    fixture.run_command("shops import complete.csv");
+    let before = list_shops(&fixture);
+    let get_start = |name: &str| &complete[..complete.find(name).unwrap()];
+    for (text, expected) in [
+        ("", "no row is a header"),
+        (get_start("store-0"), "no shop follows the header"),
+        (get_start("4,10.0.24."), "line 26: the file ends within this row"),
+        (get_start("store-26"), "lacks 4 of 30 shops, and the limit is 3"),
+    ] {
+        fixture.write_file("shops.csv", text);
+        fixture.assert_output("shops import shops.csv --remove-missing", 2, expected);
+    }
+    fixture.assert_output("shops import shops.csv --remove-missing --dry-run", 2, "- store-29: ");
+    assert_eq!(list_shops(&fixture), before);
+    let command = "shops import shops.csv --remove-missing --max-removals 4";
+    fixture.assert_output(command, 0, "26 unchanged, 4 removed");
+    fixture.assert_output(command, 0, "26 unchanged, 0 removed");
+    assert!(!fixture.run_command("shops list").contains("store-26"));
+    assert_eq!(list_shops(&fixture)[26]["state"], "removed");
+    fixture.assert_output("shops token store-26", 2, "was removed; import it again first");
+    fixture.write_file("shops.csv", "name,prefixes\nstore-26,10.0.26.0/24\n");
+    fixture.assert_output("shops import shops.csv", 0, "1 added");
+    assert_eq!(list_shops(&fixture)[26]["state"], "pending");
+    fixture.write_file("shops.csv", complete.replace(complete.lines().nth(27).unwrap(), ""));
+    fixture.assert_output("shops import shops.csv", 0, "remain revoked: 3");
+}
+
+#[test]
+fn full_inventory_reuses_the_entries_of_removed_shops() {
+    let fixture = Fixture::new("--shops 0");
+    let text = build_inventory(20_000);
+    fixture.write_file("shops.csv", &text);
+    fixture.run_command("shops import shops.csv");
+    fixture.write_file("shops.csv", text.replace(text.lines().nth(8).unwrap(), "new,10.0.7.0/24,"));
+    fixture.assert_output("shops import shops.csv", 2, "exceeds the limit of 20000 shops");
+    let expected = "1 added, 0 updated, 19999 unchanged, 1 removed";
+    fixture.assert_output("shops import shops.csv --remove-missing", 0, expected);
 }
