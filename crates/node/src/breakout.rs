@@ -25,9 +25,8 @@ use serde::{Deserialize, Serialize};
 use self::outage::Outage;
 use self::rate::{LinkSample, RateController};
 use self::window::ReceiveWindow;
-use crate::edge::FragmentTable;
-use crate::packet::reverse_tuple;
 use crate::{PacketHeaders, PacketKind, Refusal};
+use nestgate_flow::{FragmentTable, reverse_tuple};
 
 /// The most flows in the table. The uplink of a further or an idle one is that of its [`Translation`].
 const MAX_FLOWS: usize = 16_384;

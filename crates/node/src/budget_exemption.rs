@@ -8,8 +8,8 @@ use nestgate_proxy::FlowOpening;
 use nestgate_tunnel::PathRules;
 use nestgate_wire::{Class, MAX_PATHS, PathSignal};
 
-use crate::authorization::FlowKey;
 use crate::message::Uplink;
+use nestgate_flow::FlowKey;
 
 /// The server ports of DNS over TCP and over TLS.
 const EXEMPT_TCP_PORTS: [u16; 2] = [53, 853];
@@ -67,20 +67,6 @@ pub(crate) fn is_exempt_opening(opening: &FlowOpening) -> bool {
     is_exempt(&FlowKey::from_opening(opening))
 }
 
-/// The class in which a flow travels, given that the policy assigns it `class`.
-pub(crate) fn apply_budget_exemption(
-    key: &FlowKey,
-    class: Class,
-    policy: &Policy,
-    group: &str,
-    uplinks: &[Option<Uplink>; MAX_PATHS],
-) -> Class {
-    is_exempt(key)
-        .then(|| find_exempt_class(class, policy, group, uplinks))
-        .flatten()
-        .unwrap_or(class)
-}
-
 /// See [`SessionRules::exempt_preferences`].
 pub(crate) fn list_exempt_preferences(
     policy: &Policy,
@@ -94,7 +80,7 @@ pub(crate) fn list_exempt_preferences(
 }
 
 /// The lowest class that has the link rules of `class`, and that none of its uplinks sheds.
-fn find_exempt_class(
+pub(crate) fn find_exempt_class(
     class: Class,
     policy: &Policy,
     group: &str,
@@ -119,7 +105,7 @@ fn list_preferences(
 
 #[cfg(test)]
 mod tests {
-    use nestgate_wire::{FlowTuple, LinkKind, PolicyVersion, SecretKey};
+    use nestgate_wire::{LinkKind, PolicyVersion, SecretKey};
 
     use super::*;
 
@@ -133,17 +119,8 @@ mod tests {
         let policy = Policy::parse(PolicyVersion(1), &text).unwrap();
         let [lte, satellite] = [(LinkKind::Lte, Class::Video), (LinkKind::Satellite, Class::Bulk)]
             .map(|(kind, lowest_class)| Some(Uplink { kind, metered: false, lowest_class }));
-        let [source, destination] =
-            ["10.128.0.2:4000", "10.0.0.2:53"].map(|it| it.parse().unwrap());
-        let key = FlowKey {
-            protocol: Protocol::UDP,
-            tuple: FlowTuple { source, destination },
-            dscp: 0,
-            is_reply: false,
-            is_class_reversed: false,
-            opener_group: None,
-        };
-        apply_budget_exemption(&key, Class::Bulk, &policy, "", &[lte, satellite, None, None])
+        find_exempt_class(Class::Bulk, &policy, "", &[lte, satellite, None, None])
+            .unwrap_or(Class::Bulk)
     }
 
     #[test]

@@ -140,8 +140,7 @@ impl LookupKey {
     pub(crate) fn build_headers(self, traffic_class: u8) -> PacketHeaders {
         let is_syn = matches!(self.kind, LookupKind::Syn | LookupKind::Handshake);
         let kind = if is_syn { PacketKind::Opening } else { PacketKind::Data };
-        let (protocol, tuple) = (Protocol(self.protocol), self.tuple);
-        PacketHeaders { protocol, tuple, traffic_class, kind, fragment: None }
+        PacketHeaders::new(Protocol(self.protocol), self.tuple, traffic_class, kind)
     }
 }
 

@@ -189,12 +189,14 @@ impl Connector {
     /// Ends the sessions of revoked shops, and follows changes of groups and prefixes.
     fn apply_roster(&mut self, now: Timestamp) {
         let Some(roster) = self.policy.roster.clone() else { return };
-        self.sessions.roster = Some(roster.clone());
+        self.sessions.flow_table.set_roster(roster.clone());
         for index in self.sessions.list_indexes() {
             let peer = &mut self.sessions.peers[index];
             match roster.get(peer.id).map(ShopProfile::from_record) {
                 None => self.sessions.remove(index, ResetReason::Denied),
-                Some(profile) if profile == peer.shop => {}
+                Some(profile) if profile == peer.shop => {
+                    self.sessions.reauthorize_queued_packets(now, index)
+                }
                 Some(profile) => {
                     peer.shop = profile;
                     self.sessions.apply_policy(now, index);
@@ -336,7 +338,7 @@ impl Gateway for Connector {
             if let Some(entry) = policy.find_connector(self.identity.key.derive_public_key()) {
                 self.sessions.set_name(&entry.name);
             }
-            self.sessions.set_policy(now, policy);
+            self.sessions.set_policy(now, policy, None);
             self.policy.announce_policy(None, &mut self.sessions.events);
         }
         self.update_rate_limits(now);

@@ -10,7 +10,6 @@ mod flows;
 mod handover;
 mod held_packets;
 mod interface;
-mod moved_flows;
 mod payments;
 mod peer;
 mod queued_packets;
@@ -19,15 +18,16 @@ mod refusal_log;
 mod reopening;
 mod routed;
 mod routed_openings;
+mod routed_queue;
 mod send;
-mod tracker;
 mod turns;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_policy::{Policy, Roster};
+use nestgate_flow::{Classifier, EarlyFragments, FlowTable, ShopProfile};
+use nestgate_policy::Policy;
 use nestgate_proxy::{
     Credentials, FlowId, FlowSummary, InnerPacket, ResourceBudget, Session, Side,
 };
@@ -50,17 +50,12 @@ pub use self::drain::DrainGroup;
 pub use self::handover::{EdgeState, HandoverError};
 use self::held_packets::HeldPackets;
 pub(crate) use self::interface::EdgeRole;
-use self::moved_flows::MovedFlows;
 pub(crate) use self::peer::Peer;
 use self::receive::ReceiveStage;
 pub(crate) use self::refusal_log::{RefusalCause, RefusalLog};
 use self::reopening::Reopenings;
 pub(crate) use self::reopening::{detach_unsent_streams, reopen_streams};
-pub(crate) use self::routed::RoutedPacket;
-use self::routed::RoutedState;
 use self::send::SendStage;
-pub(crate) use self::tracker::FragmentTable;
-use crate::message::ShopProfile;
 use crate::path_rules::make_path_rules;
 use crate::payment_monitor::PaymentMonitor;
 use crate::work_queue::WorkQueue;
@@ -84,12 +79,11 @@ pub(crate) struct SessionTable<State> {
     pub(crate) batch_time: Duration,
     pub(crate) host_clock: HostClock,
     pub(crate) realtime_packet_count: u64,
-    /// A connector's roster.
-    pub(crate) roster: Option<Arc<Roster>>,
+    /// It has the policy and a connector's roster.
+    pub(crate) flow_table: FlowTable,
+    early_fragments: EarlyFragments,
     pub(crate) calls: CallTable,
     pub(crate) payments: PaymentMonitor,
-    routed: RoutedState,
-    moved_flows: MovedFlows,
     reopenings: Reopenings,
     pub(crate) budget: Arc<ResourceBudget>,
     pub(crate) refusals: RefusalLog,
@@ -99,13 +93,11 @@ pub(crate) struct SessionTable<State> {
     /// Whether this is a connector whose `key` the policy lacks. It then carries no flow.
     is_unlisted: bool,
     credentials: Arc<Credentials>,
-    /// A shop's is already selected for that shop.
-    policy: Option<Arc<Policy>>,
-    /// The peers with traffic that the candidate of `policy` stops. Each has had a session under it.
+    /// The peers with traffic that the candidate of the policy stops. Each has had a session under it.
     denied_peers: FxHashSet<GatewayId>,
     /// The kinds of a shop's uplinks under that candidate and under its stable text. A connector has none.
     pub(crate) staged_link_kinds: [LinkKinds; 2],
-    /// The paths that were down when `policy` replaced a version. A later failure is not the candidate's.
+    /// The paths that were down when the policy replaced a version. A later failure is not the candidate's.
     paths_down_at_push: [bool; nestgate_wire::MAX_PATHS],
     indexes: FxHashMap<GatewayId, usize>,
     flows: FxHashMap<FlowHandle, (usize, FlowId)>,
@@ -131,11 +123,10 @@ impl<State> SessionTable<State> {
             batch_time: Duration::ZERO,
             host_clock: HostClock::default(),
             realtime_packet_count: 0,
-            roster: None,
+            flow_table: FlowTable::default(),
+            early_fragments: EarlyFragments::default(),
             calls: CallTable::default(),
             payments: PaymentMonitor::default(),
-            routed: RoutedState::default(),
-            moved_flows: MovedFlows::default(),
             reopenings: Reopenings::default(),
             budget: Arc::default(),
             refusals: RefusalLog::default(),
@@ -144,7 +135,6 @@ impl<State> SessionTable<State> {
             key: key.derive_public_key(),
             is_unlisted: false,
             credentials: Arc::new(Credentials::new(side, key)),
-            policy: None,
             denied_peers: FxHashSet::default(),
             staged_link_kinds: Default::default(),
             paths_down_at_push: Default::default(),
@@ -197,6 +187,7 @@ impl<State> SessionTable<State> {
             routes_at: Timestamp::ZERO,
             held_packets: std::array::from_fn(|_| HeldPackets::new(now)),
             openings_limited_until: Timestamp::ZERO,
+            datagrams_expire_at: Timestamp::ZERO,
             handles: FxHashMap::default(),
         });
         self.peers[index].session.flows.set_budget(self.budget.clone());
@@ -215,7 +206,7 @@ impl<State> SessionTable<State> {
         peer.session.add_counters(&mut self.counters);
         self.indexes.remove(&peer.id);
         self.receive_stage.reset_session(index);
-        self.routed.remove_shop(peer.id);
+        self.flow_table.remove_shop(peer.id);
     }
 
     /// Reports the routed packets that the peer of a session has not confirmed as undelivered.
@@ -241,20 +232,26 @@ impl<State> SessionTable<State> {
         result
     }
 
-    /// Applies a policy to every session, before any of them sends again.
-    pub(crate) fn set_policy(&mut self, now: Timestamp, policy: Arc<Policy>) {
+    /// Applies a policy to every session, before any of them sends again. A shop passes its `profile`.
+    pub(crate) fn set_policy(
+        &mut self,
+        now: Timestamp,
+        policy: Arc<Policy>,
+        profile: Option<ShopProfile>,
+    ) {
         // A version can rename a connector. Its key stays.
         for (_, peer) in self.peers.iter_mut().filter(|_| self.side == Side::Shop) {
             if let Some(entry) = policy.find_connector(peer.session.get_peer_key()) {
                 peer.name.clone_from(&entry.name);
             }
         }
-        if self.policy.as_ref().is_some_and(|current| current.version() != policy.version()) {
+        if self.flow_table.get_policy().is_some_and(|current| current.version() != policy.version())
+        {
             self.reset_candidate_checks();
         }
         self.is_unlisted =
             self.side == Side::Connector && policy.find_connector(self.key).is_none();
-        self.policy = Some(policy);
+        self.flow_table.set_policy(policy, profile);
         for index in self.list_indexes() {
             self.apply_policy(now, index);
         }
@@ -262,9 +259,10 @@ impl<State> SessionTable<State> {
 
     /// Applies the policy to one session, after a change of the policy, its shop or its uplinks.
     pub(crate) fn apply_policy(&mut self, now: Timestamp, index: usize) {
-        let Some(policy) = self.select_policy(self.get_shop_id(index)).cloned() else { return };
+        let Some(Classifier { policy, lan, .. }) = self.get_classifier(index) else { return };
+        let rules = make_path_rules(policy, lan.group, &self.peers[index].uplinks);
         let peer = &mut self.peers[index];
-        peer.rules = make_path_rules(&policy, &peer.shop.group, &peer.uplinks);
+        peer.rules = rules;
         for summary in peer.session.flows.iter_summaries().collect::<Vec<_>>() {
             let profile =
                 self.authorize_open_flow(now, index, &summary).filter(|_| !self.is_unlisted);
@@ -289,10 +287,9 @@ impl<State> SessionTable<State> {
         (self.side == Side::Connector).then(|| self.peers[index].id)
     }
 
-    /// The stable or the candidate policy, whichever applies to `shop`. That is `None` at a shop.
-    fn select_policy(&self, shop: Option<GatewayId>) -> Option<&Arc<Policy>> {
-        let policy = self.policy.as_ref()?;
-        Some(shop.map_or(policy, |shop| policy.select_for_shop(shop)))
+    /// Evaluates the stable or the candidate text, whichever applies to the session at `index`.
+    fn get_classifier(&self, index: usize) -> Option<Classifier<'_>> {
+        self.flow_table.get_classifier(self.get_shop_id(index))
     }
 
     pub(crate) fn list_indexes(&self) -> Vec<usize> {
@@ -334,8 +331,8 @@ impl<State> SessionTable<State> {
         self.events.release_spare_capacity();
         self.flows.release_spare_capacity();
         self.reopenings.retries.release_spare_capacity();
-        self.routed.remove_expired(now);
-        self.moved_flows.remove_expired(now);
+        self.flow_table.remove_expired(now);
+        self.early_fragments.remove_expired(now);
         for (_, peer) in &mut self.peers {
             peer.handles.release_spare_capacity();
             peer.session.release_spare_capacity();

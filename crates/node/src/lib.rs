@@ -4,7 +4,6 @@
 //! the simulator) operates each machine through [`Gateway`] and [`Edge`].
 
 mod api;
-mod authorization;
 mod bare_probe;
 pub mod breakout;
 mod budget_exemption;
@@ -20,7 +19,6 @@ mod leg_keepalive;
 mod message;
 mod open_retry;
 mod overload;
-mod packet;
 mod path_rules;
 mod payment_monitor;
 mod policy_agent;
@@ -44,8 +42,8 @@ pub use hub::Hub;
 pub use hub::acceptor::initiation_queue::get_source_prefix;
 pub use message::DiagnosticMessage;
 pub use nestgate_cluster::compute_rank;
+pub use nestgate_flow::{PacketHeaders, PacketKind};
 pub use open_retry::OpenRetry;
-pub use packet::{PacketHeaders, PacketKind};
 pub use settings::*;
 pub use shop::Shop;
 pub use status::*;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ipnet::IpNet;
 use nestgate_cluster::SiteOrder;
+pub(crate) use nestgate_flow::ShopProfile;
 use nestgate_tunnel::{Path, Tunnel};
 use nestgate_wire::frame::MAX_INNER_PACKET;
 use nestgate_wire::{
@@ -229,37 +229,11 @@ impl Answer {
     }
 }
 
-/// What the roster says about a shop.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ShopProfile {
-    pub(crate) group: String,
-    pub(crate) prefixes: Vec<IpNet>,
-    /// Prefixes that cover the LANs of all shops. Empty at a connector, which has the roster.
-    pub(crate) shop_ranges: Vec<IpNet>,
-}
-
-impl ShopProfile {
-    pub(crate) fn from_record(record: &nestgate_policy::ShopRecord) -> Self {
-        Self {
-            group: record.group.clone(),
-            prefixes: record.prefixes.clone(),
-            shop_ranges: Vec::new(),
-        }
-    }
-
-    /// What a hub tells the shop with `id`.
-    pub(crate) fn from_roster(roster: &nestgate_policy::Roster, id: GatewayId) -> Option<Self> {
-        Some(Self {
-            shop_ranges: roster.get_ranges().to_vec(),
-            ..Self::from_record(roster.get(id)?)
-        })
-    }
-
-    pub(crate) fn compute_hash(&self) -> u32 {
-        let mut bytes = Vec::new();
-        encode_message(self, &mut bytes);
-        u32::from_be_bytes(nestgate_wire::hash_with_label(b"profile", &bytes).as_chunks().0[0]) | 1
-    }
+/// Never 0.
+pub(crate) fn compute_profile_hash(profile: &ShopProfile) -> u32 {
+    let mut bytes = Vec::new();
+    encode_message(profile, &mut bytes);
+    u32::from_be_bytes(nestgate_wire::hash_with_label(b"profile", &bytes).as_chunks().0[0]) | 1
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -188,7 +188,8 @@ impl Policy {
         flow: &FlowDescriptor,
     ) -> Option<usize> {
         let is_between_shops = matches!(remote, Remote::Shop(_));
-        self.document().access_rules.iter().position(|rule| {
+        self.access_index.find_first(flow, |position| {
+            let rule = &self.document().access_rules[position];
             let (shop_names, remote_names, destination) = if flow.opened_by_shop {
                 (&rule.from, &rule.to, flow.service_address)
             } else {

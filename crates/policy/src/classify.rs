@@ -9,6 +9,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use nestgate_wire::{Class, LinkKind, PolicyVersion, PublicKey};
 
+use crate::rule_index::RuleIndex;
 use crate::stage::Candidate;
 use crate::validate::validate_document;
 use crate::{
@@ -23,6 +24,9 @@ pub struct Policy {
     document: PolicyDocument,
     /// See [`Rule::build_reverse_rule`]. Each has the index of its original.
     reverse_rules: Vec<(usize, Rule)>,
+    /// Over the document's rules, followed by `reverse_rules`.
+    class_index: RuleIndex,
+    pub(crate) access_index: RuleIndex,
     pub(crate) candidate: Option<Candidate>,
     /// In a candidate, the text that the other shops use.
     pub(crate) stable: Option<Arc<Self>>,
@@ -32,26 +36,24 @@ impl Policy {
     /// Validates `document`.
     pub fn new(version: PolicyVersion, document: PolicyDocument) -> Result<Self, PolicyError> {
         validate_document(&document)?;
-        Ok(Self {
-            version,
-            reverse_rules: build_reverse_rules(&document),
-            document,
-            candidate: None,
-            stable: None,
-        })
+        Ok(Self::index_rules(version, document))
     }
 
     /// Parses and validates the text of a policy file.
     pub fn parse(version: PolicyVersion, text: &str) -> Result<Self, PolicyError> {
         let document = parse_toml(text)?;
         validate_document(&document).map_err(|error| error.with_line_in(text))?;
-        Ok(Self {
-            version,
-            reverse_rules: build_reverse_rules(&document),
-            document,
-            candidate: None,
-            stable: None,
-        })
+        Ok(Self::index_rules(version, document))
+    }
+
+    fn index_rules(version: PolicyVersion, document: PolicyDocument) -> Self {
+        let reverse_rules = build_reverse_rules(&document);
+        let rules = document.rules.iter().chain(reverse_rules.iter().map(|(_, rule)| rule));
+        let class_index = RuleIndex::new(rules.map(|it| (&it.ports[..], &it.prefixes[..])));
+        let access_rules = document.access_rules.iter();
+        let access_index = RuleIndex::new(access_rules.map(|it| (&it.ports[..], &it.prefixes[..])));
+        let (candidate, stable) = (None, None);
+        Self { version, document, reverse_rules, class_index, access_index, candidate, stable }
     }
 
     /// The number that the push assigned.
@@ -141,10 +143,12 @@ impl Policy {
         service: usize,
     ) -> Decision {
         let rules = &self.document.rules;
-        let rule = rules.iter().position(|rule| matches_rule(rule, group, flow)).or_else(|| {
-            let mut reverse_rules = self.reverse_rules.iter();
-            reverse_rules.find(|(_, rule)| matches_rule(rule, group, flow)).map(|(index, _)| *index)
-        });
+        let get_rule = |position: usize| match position.checked_sub(rules.len()) {
+            None => (position, &rules[position]),
+            Some(offset) => (self.reverse_rules[offset].0, &self.reverse_rules[offset].1),
+        };
+        let is_match = |position| matches_rule(get_rule(position).1, group, flow);
+        let rule = self.class_index.find_first(flow, is_match).map(|it| get_rule(it).0);
         let class = rule.map_or(self.document.default_class, |index| rules[index].class);
         let realtime = rule.and_then(|index| rules[index].realtime);
         let realtime = Protocol(flow.protocol) == Protocol::UDP

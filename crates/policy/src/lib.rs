@@ -13,6 +13,7 @@ mod extension;
 mod keys;
 mod local_access;
 mod roster;
+mod rule_index;
 mod selector;
 mod shop_ranges;
 mod signed;

@@ -52,6 +52,8 @@ pub struct Roster {
     /// That of the inventory which the shops are from.
     pub version: InventoryVersion,
     shops: Vec<ShopRecord>,
+    /// In the order of `shops`. Deriving one takes a cryptographic hash.
+    ids: Vec<GatewayId>,
     indexes_by_id: FxHashMap<GatewayId, usize>,
     /// Every prefix with its shop's index, sorted by address.
     prefixes: Vec<(IpNet, usize)>,
@@ -65,9 +67,10 @@ impl Roster {
         let prefixes = Self::index_prefixes(
             shops.iter().map(|shop| (shop.name.as_str(), shop.group.as_str(), &shop.prefixes[..])),
         )?;
+        let ids = Vec::from_iter(shops.iter().map(|shop| shop.key.derive_id()));
         let mut indexes_by_id = FxHashMap::default();
         for (index, shop) in shops.iter().enumerate() {
-            if let Some(other) = indexes_by_id.insert(shop.key.derive_id(), index) {
+            if let Some(other) = indexes_by_id.insert(ids[index], index) {
                 let message = format!("has the key or key identifier of {:?}", shops[other].name);
                 let name = shop.name.clone();
                 return Err(RosterError { index, other_index: Some(other), name, message });
@@ -75,7 +78,7 @@ impl Roster {
         }
         let ranges =
             summarize_prefixes(&Vec::from_iter(prefixes.iter().map(|(prefix, _)| *prefix)));
-        Ok(Self { shops, indexes_by_id, prefixes, ranges, ..Self::default() })
+        Ok(Self { shops, ids, indexes_by_id, prefixes, ranges, ..Self::default() })
     }
 
     /// Replaces the ranges by ones that cover `prefixes`, which can include shops that have no key.
@@ -139,10 +142,19 @@ impl Roster {
 
     /// The shop whose prefixes contain `address`.
     pub fn find_by_address(&self, address: IpAddr) -> Option<&ShopRecord> {
+        self.find_index(address).map(|index| &self.shops[index])
+    }
+
+    /// The identifier of the shop whose prefixes contain `address`.
+    pub fn find_id_by_address(&self, address: IpAddr) -> Option<GatewayId> {
+        self.find_index(address).map(|index| self.ids[index])
+    }
+
+    fn find_index(&self, address: IpAddr) -> Option<usize> {
         let address = address.to_canonical();
         let end = self.prefixes.partition_point(|(prefix, _)| prefix.network() <= address);
         let (prefix, index) = self.prefixes[..end].last()?;
-        prefix.contains(&address).then(|| &self.shops[*index])
+        prefix.contains(&address).then_some(*index)
     }
 
     /// Whether `address` belongs to a shop of the inventory, which may be pending or revoked.

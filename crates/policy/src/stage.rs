@@ -30,7 +30,7 @@ impl CanarySet {
     }
 
     /// The same set as sorted, disjoint ranges. A group has one range per shop, and a connector
-    /// searches them for each routed packet.
+    /// searches them for each flow.
     fn merge_ranges(&self) -> Vec<RangeInclusive<u32>> {
         let mut ranges = self.0.clone();
         ranges.retain(|range| !range.is_empty());

@@ -111,7 +111,7 @@ pub fn find_name_index<'a>(names: impl Iterator<Item = &'a str>, name: &str) -> 
 /// Compares two names in the form of [`normalize_name`].
 pub fn is_same_name(left: &str, right: &str) -> bool {
     if left.is_ascii() && right.is_ascii() {
-        // Classification calls this for every routed packet, so the usual case does not allocate.
+        // Classification calls this for every flow, so the usual case does not allocate.
         return left.eq_ignore_ascii_case(right);
     }
     normalize_name(left) == normalize_name(right)

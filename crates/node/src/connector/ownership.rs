@@ -28,14 +28,13 @@ use super::Connector;
 use super::downlink::Downlink;
 use super::pool::{OutgoingPacket, Pool};
 use super::pool_control::PoolControl;
-use crate::authorization::FlowKey;
 use crate::claim::{
     Claim, FlowPresence, LookupKey, LookupKind, LookupRequest, Question, ShopReach, Verdict,
     select_owner,
 };
 use crate::dialer::LocalIdentity;
-use crate::message::ShopProfile;
 use crate::{Event, PacketHeaders, PoolHop, PoolPacket, ReceivedPacket, select_worker};
+use nestgate_flow::FlowKey;
 
 /// A shop that gets routed packets and is silent for this long may have lost the session. It is
 /// above the RTT of a satellite link.
@@ -387,8 +386,7 @@ impl Connector {
     }
 
     fn find_shop(&self, key: LookupKey) -> Option<GatewayId> {
-        let record = self.policy.roster.as_ref()?.find_by_address(key.tuple.destination.ip())?;
-        Some(record.key.derive_id())
+        self.policy.roster.as_ref()?.find_id_by_address(key.tuple.destination.ip())
     }
 
     fn build_claim(
@@ -425,7 +423,7 @@ impl Connector {
             });
         if key.kind == LookupKind::Datagram
             && presence == FlowPresence::Absent
-            && self.sessions.is_tracked(now, shop, headers)
+            && self.sessions.has_routed_flow(now, headers)
             && !self.sessions.needs_other_connector(now, shop, headers)
         {
             claim.presence = FlowPresence::Held;
@@ -439,15 +437,9 @@ impl Connector {
     }
 
     fn can_open_flow(&self, shop: GatewayId, headers: &PacketHeaders) -> bool {
-        let Some((policy, roster)) = self.policy.get_policy().zip(self.policy.roster.as_ref())
-        else {
-            return false;
-        };
-        let authorize = |profile: ShopProfile| {
-            let (key, name) = (FlowKey::from_packet(headers), self.sessions.get_name());
-            key.authorize(policy.select_for_shop(shop), &profile, Some(roster), name, false)
-        };
-        roster.get(shop).map(ShopProfile::from_record).and_then(authorize).is_some()
+        let (key, name) = (FlowKey::from_packet(headers), self.sessions.get_name());
+        let classifier = self.sessions.flow_table.get_classifier(Some(shop));
+        classifier.is_some_and(|it| it.authorize_flow(&key, false, name).is_some())
     }
 }
 

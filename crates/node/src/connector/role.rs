@@ -4,10 +4,10 @@ use nestgate_wire::Timestamp;
 
 use super::Connector;
 use super::downlink::{Downlink, insert_session};
-use crate::authorization::FlowKey;
-use crate::edge::{EdgeRole, RoutedPacket, SessionTable};
+use crate::edge::{EdgeRole, SessionTable};
 use crate::policy_agent::PolicyAgent;
 use crate::{EdgeState, Gateway, PacketHeaders, Refusal, StoreEvent, select_worker};
+use nestgate_flow::{AllowedPacket, FlowKey};
 
 impl EdgeRole for Connector {
     type PeerState = Downlink;
@@ -27,8 +27,8 @@ impl EdgeRole for Connector {
     fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal> {
         let roster =
             self.policy.get_policy().and(self.policy.roster.as_ref()).ok_or(Refusal::NotReady)?;
-        let record = roster.find_by_address(key.tuple.destination.ip()).ok_or(Refusal::Denied)?;
-        let id = record.key.derive_id();
+        let id = roster.find_id_by_address(key.tuple.destination.ip()).ok_or(Refusal::Denied)?;
+        let record = roster.get(id).ok_or(Refusal::Denied)?;
         if select_worker(id, self.identity.worker_count) != self.identity.worker_index {
             return Err(Refusal::Denied);
         }
@@ -42,11 +42,10 @@ impl EdgeRole for Connector {
         &mut self,
         now: Timestamp,
         headers: &PacketHeaders,
-    ) -> Result<(usize, RoutedPacket), Refusal> {
+    ) -> Result<(usize, AllowedPacket), Refusal> {
         let index = self.find_session(now, &FlowKey::from_packet(headers))?;
         self.sessions.peers[index].state.routed_at = Some(now);
-        let peer = &self.sessions.peers[index];
-        let packet = self.sessions.resolve_packet(now, Some(peer.id), &peer.shop, headers, false);
+        let packet = self.sessions.classify_packet(now, index, headers, true);
         Ok((index, packet.ok_or(Refusal::Denied)?))
     }
 

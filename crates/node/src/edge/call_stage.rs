@@ -2,8 +2,9 @@
 //! their sessions.
 
 use bytes::BytesMut;
-use nestgate_proxy::{DirectInput, FlowId, InnerPacket, ReceivedDatagram, Side};
-use nestgate_wire::{GatewayId, Timestamp};
+use nestgate_flow::Direction;
+use nestgate_proxy::{DirectInput, FlowId, FlowSummary, InnerPacket, ReceivedDatagram, Side};
+use nestgate_wire::{GatewayId, MAX_REALTIME_AGE, Timestamp};
 
 use super::SessionTable;
 use crate::{DatagramId, DatagramOutcome, Event, FlowHandle, Refusal};
@@ -82,12 +83,17 @@ impl<State> SessionTable<State> {
     ) -> Result<(), Refusal> {
         let (index, id) = self.find_datagram_flow(flow).ok_or(Refusal::NoPath)?;
         let peer = &mut self.peers[index];
-        let get_tuple = || Some(peer.session.flows.get_opening(id)?.tuple);
-        let received_at = received_at - self.moved_flows.compute_added_age(now, peer.id, get_tuple);
+        let get_tuple = || {
+            let FlowSummary { opening, opened_locally, .. } = peer.session.flows.get_summary(id)?;
+            Some((Direction { shop: None, is_from_shop: opened_locally }, opening.tuple))
+        };
+        // Such a datagram expires, and is reported to its sender.
+        let can_overtake = self.flow_table.can_overtake(now, peer.id, get_tuple);
+        let received_at = if can_overtake { received_at - MAX_REALTIME_AGE } else { received_at };
         let result = peer.session.send_datagram(now, id, received_at, traffic_class, payload);
         self.calls.record_datagram(now, flow, peer);
         match result {
-            Ok(()) if self.side == Side::Shop => self.moved_flows.record_datagram(now, peer.id),
+            Ok(()) if self.side == Side::Shop => peer.datagrams_expire_at = now + MAX_REALTIME_AGE,
             Ok(()) => {}
             Err(_) => self.calls.record_loss(flow),
         }

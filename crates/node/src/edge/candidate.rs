@@ -5,8 +5,8 @@ use nestgate_policy::{Decision, Policy};
 use nestgate_wire::{GatewayId, LinkKind, MAX_PATHS, PolicyVersion, is_realtime_capable};
 
 use super::SessionTable;
-use crate::authorization::FlowKey;
 use crate::budget_exemption::is_exempt;
+use nestgate_flow::FlowKey;
 
 /// The kinds of a shop's uplinks under one text of the policy.
 #[derive(Default)]
@@ -19,13 +19,14 @@ pub(crate) struct LinkKinds {
 impl<State> SessionTable<State> {
     /// Records it if only the stable text carries the flow with `key` in the session at `index`.
     pub(super) fn check_candidate(&mut self, index: usize, key: &FlowKey, is_local: bool) {
-        let Some(candidate) = self.select_policy(self.get_shop_id(index)) else { return };
+        let Some(classifier) = self.get_classifier(index) else { return };
+        let candidate = classifier.policy;
         let Some(stable) = candidate.get_stable() else { return };
         let peer = &self.peers[index];
         let is_carried = |policy: &Policy, kinds: &LinkKinds| {
             let decision =
-                key.decide(policy, &peer.shop, self.roster.as_deref(), self.is_from_shop(is_local));
-            decision.is_some_and(|decision| {
+                classifier.with_policy(policy).decide_flow(key, self.is_from_shop(is_local));
+            decision.is_ok_and(|decision| {
                 let is_usable = |&kind| {
                     policy.get_link_preference(&peer.shop.group, decision.class, kind).is_some()
                         && self.can_carry_flow(index, kinds, kind, key, &decision)
@@ -81,6 +82,8 @@ impl<State> SessionTable<State> {
     pub(crate) fn iter_candidate_denials(
         &self,
     ) -> impl Iterator<Item = (GatewayId, PolicyVersion)> {
-        self.denied_peers.iter().filter_map(|peer| Some((*peer, self.policy.as_ref()?.version())))
+        self.denied_peers
+            .iter()
+            .filter_map(|peer| Some((*peer, self.flow_table.get_policy()?.version())))
     }
 }

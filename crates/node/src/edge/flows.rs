@@ -8,10 +8,10 @@ use nestgate_wire::{Class, FlowEnd, ResetReason, Timestamp, Transport};
 use super::call_stage::make_datagram_event;
 use super::reopening::DetachedStream;
 use super::{RefusalCause, SessionTable};
-use crate::authorization::FlowKey;
-use crate::budget_exemption::apply_budget_exemption;
+use crate::budget_exemption::{find_exempt_class, is_exempt};
 use crate::payment_monitor::PaymentEvent;
 use crate::{Event, FlowHandle, FlowRecord, Refusal};
+use nestgate_flow::FlowKey;
 
 impl<State> SessionTable<State> {
     pub(crate) fn open_flow(
@@ -121,21 +121,31 @@ impl<State> SessionTable<State> {
         })
     }
 
-    pub(crate) fn authorize(
+    pub(super) fn authorize(
         &self,
         index: usize,
         key: &FlowKey,
         is_local: bool,
     ) -> Option<FlowProfile> {
-        let peer = &self.peers[index];
-        let is_shop = self.side == Side::Shop;
-        let connector = if is_shop { &peer.name } else { &self.name };
-        let policy = self.select_policy(self.get_shop_id(index))?;
-        let roster = self.roster.as_deref();
-        let profile = key.authorize(policy, &peer.shop, roster, connector, is_local == is_shop)?;
-        let class =
-            apply_budget_exemption(key, profile.class, policy, &peer.shop.group, &peer.uplinks);
-        Some(FlowProfile { class, ..profile })
+        let (classifier, carrier) = (self.get_classifier(index)?, self.get_carrier(index));
+        let profile =
+            classifier.authorize_flow(key, self.is_from_shop(is_local), carrier.connector)?;
+        Some(self.apply_budget_exemption(index, key, profile))
+    }
+
+    /// The flow table does not cache this, because it depends on the uplinks of the session at `index`.
+    pub(super) fn apply_budget_exemption(
+        &self,
+        index: usize,
+        key: &FlowKey,
+        profile: FlowProfile,
+    ) -> FlowProfile {
+        let Some(classifier) = is_exempt(key).then(|| self.get_classifier(index)).flatten() else {
+            return profile;
+        };
+        let (policy, uplinks) = (classifier.policy, &self.peers[index].uplinks);
+        let class = find_exempt_class(profile.class, policy, classifier.lan.group, uplinks);
+        FlowProfile { class: class.unwrap_or(profile.class), ..profile }
     }
 
     fn register_flow(
@@ -162,7 +172,6 @@ impl<State> SessionTable<State> {
         self.flows.insert(handle, (index, id));
         self.peers[index].handles.insert(id, handle);
         if opening.transport == Transport::Udp {
-            self.routed.add_open_flow(opening.tuple);
             self.peers[index].session.flows.set_datagram_handle(id, handle.0);
         }
         if class == Class::Voice && opening.transport == Transport::Udp {
@@ -239,10 +248,14 @@ impl<State> SessionTable<State> {
                 self.flows.remove(&handle);
                 self.reopenings.retries.remove(&handle);
                 if summary.opening.transport == Transport::Udp {
-                    if end != FlowEnd::Finished {
-                        self.moved_flows.record_reset(peer.id, summary.opening.tuple);
-                    }
-                    self.release_datagram_flow(index, &summary, end);
+                    let carrier = (peer.id, peer.datagrams_expire_at);
+                    let direction = self.get_direction(index, summary.opened_locally);
+                    self.flow_table.close_datagram_flow(
+                        direction,
+                        summary.opening.tuple,
+                        end,
+                        carrier,
+                    );
                 }
                 let peer = &self.peers[index];
                 if let FlowEnd::Reset(reason) = end {

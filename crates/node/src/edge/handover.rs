@@ -3,17 +3,16 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use nestgate_flow::{FlowKey, FlowTableState, ShopProfile};
 use nestgate_policy::{PolicyError, Roster};
 use nestgate_proxy::{FlowId, FlowSummary, SessionState};
-use nestgate_wire::{Attachment, GatewayId, MAX_PATHS, PublicKey, Timestamp};
+use nestgate_wire::{Attachment, GatewayId, MAX_PATHS, PublicKey, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::SessionTable;
-use super::routed::RoutedState;
 use crate::FlowHandle;
 use crate::health::ReportState;
-use crate::message::ShopProfile;
 use crate::payment_monitor::PaymentMonitor;
 use crate::policy_agent::PolicyAgent;
 
@@ -42,7 +41,7 @@ pub struct EdgeState {
     payments: PaymentMonitor,
     next_handle: u64,
     peers: Vec<PeerState>,
-    routed: RoutedState,
+    routed: FlowTableState,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,7 +91,7 @@ impl<State> SessionTable<State> {
             payments: self.payments.clone(),
             next_handle: self.next_handle,
             peers: peers.collect(),
-            routed: self.routed.clone(),
+            routed: self.flow_table.export_state(),
         }
     }
 
@@ -105,15 +104,24 @@ impl<State> SessionTable<State> {
     ) {
         self.next_handle = state.next_handle;
         self.payments = state.payments;
-        self.routed = state.routed.without_open_flows();
+        self.flow_table.import_state(state.routed);
         for PeerState { name, key, shop, handles, session } in state.peers {
             let index = self.insert(now, &name, key, shop, create_peer_state());
             self.peers[index].session.import_state(now, session);
             let summaries: Vec<_> = self.peers[index].session.flows.iter_summaries().collect();
-            for summary @ FlowSummary { flow, opening, class, .. } in summaries {
+            for FlowSummary { flow, opening, class, opened_locally, .. } in summaries {
                 if let Some(&handle) = handles.get(&flow) {
                     self.bind_handle(handle, index, flow, &opening, class);
-                    self.track_imported_flow(now, index, &summary);
+                    if opening.transport == Transport::Udp {
+                        let (direction, peer) =
+                            (self.get_direction(index, opened_locally), self.peers[index].id);
+                        self.flow_table.import_datagram_flow(
+                            now,
+                            direction,
+                            &FlowKey::from_opening(&opening),
+                            peer,
+                        );
+                    }
                 }
             }
         }

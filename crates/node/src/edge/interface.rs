@@ -5,12 +5,12 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nestgate_flow::{AllowedPacket, FlowKey};
 use nestgate_proxy::{DatagramRefusal, FlowOpening};
 use nestgate_wire::{Class, FlowTuple, GatewayId, HostClock, ResetReason, Timestamp};
 
 use super::datagram_flows::is_tracked_opening;
-use super::{RefusalCause, RoutedPacket, SessionTable};
-use crate::authorization::FlowKey;
+use super::{RefusalCause, SessionTable};
 use crate::payment_monitor::{Payload, PaymentEvent};
 use crate::policy_agent::PolicyAgent;
 use crate::{
@@ -42,7 +42,7 @@ pub(crate) trait EdgeRole: Gateway {
         &mut self,
         now: Timestamp,
         headers: &PacketHeaders,
-    ) -> Result<(usize, RoutedPacket), Refusal>;
+    ) -> Result<(usize, AllowedPacket), Refusal>;
 
     fn export_role_state(&mut self) -> EdgeState;
 
@@ -77,10 +77,10 @@ fn resolve_local_packet(
     role: &mut impl EdgeRole,
     now: Timestamp,
     headers: &PacketHeaders,
-) -> Result<(usize, RoutedPacket), Refusal> {
+) -> Result<(usize, AllowedPacket), Refusal> {
     let result = role.resolve_packet(now, headers);
     if let Err(Refusal::Denied) = result {
-        role.get_sessions_mut().record_local_denial(now, headers);
+        role.get_sessions_mut().deny_local_packet(now, headers);
     }
     result
 }
@@ -93,7 +93,7 @@ fn select_session(
 ) -> Result<usize, Refusal> {
     let opening = request.into();
     if is_tracked_opening(&opening)
-        && let (index, RoutedPacket { peer: Some(_), .. }) =
+        && let (index, AllowedPacket { required_peer: Some(_), .. }) =
             resolve_local_packet(role, now, &request.into())?
     {
         return Ok(index);
@@ -120,7 +120,7 @@ fn open_flow(
 
 impl<Role: EdgeRole> Edge for Role {
     fn open_flow(&mut self, now: Timestamp, request: FlowRequest) -> Result<FlowHandle, Refusal> {
-        let roster = self.get_sessions().roster.as_ref();
+        let roster = self.get_sessions().flow_table.get_roster();
         let opener = roster.and_then(|roster| roster.find_by_address(request.tuple.source.ip()));
         let opener_group = opener.map(|shop| nestgate_policy::hash_group(&shop.group));
         let opening = FlowOpening { opener_group, ..request.into() };
@@ -292,7 +292,7 @@ impl<Role: EdgeRole> Edge for Role {
     }
 
     fn is_routed(&mut self, now: Timestamp, request: FlowRequest) -> bool {
-        self.resolve_packet(now, &request.into()).is_ok_and(|(_, it)| !it.is_realtime)
+        self.resolve_packet(now, &request.into()).is_ok_and(|(_, it)| !it.is_realtime())
     }
 
     fn has_routed_flow(&self, now: Timestamp, headers: &PacketHeaders) -> bool {

@@ -6,11 +6,12 @@ use nestgate_proxy::{FlowSummary, Side};
 use nestgate_wire::{Class, FlowEnd, ResetReason, Timestamp, Transport};
 
 use super::SessionTable;
-use crate::authorization::FlowKey;
 use crate::budget_exemption::{is_exempt, is_exempt_opening};
-use crate::packet::{PacketHeaders, PacketKind, Segment, is_unreachable_error, reverse_tuple};
 use crate::payment_monitor::{Payload, PaymentEvent, PaymentKey};
 use crate::{FlowHandle, FlowRecord, FlowRequest};
+use nestgate_flow::{
+    FlowKey, PacketHeaders, PacketKind, Segment, is_unreachable_error, reverse_tuple,
+};
 
 impl<State> SessionTable<State> {
     /// Ignores a flow that is no stream of a till.

@@ -1,6 +1,7 @@
 //! One session of a shop or a connector, with its choice of paths.
 
-use nestgate_proxy::{FlowId, FlowSummary, Session};
+use nestgate_flow::{Carrier, ShopProfile};
+use nestgate_proxy::{FlowId, FlowSummary, Session, Side};
 use nestgate_tunnel::PathSelector;
 use nestgate_wire::{
     Attachment, Class, ClassCounters, FlowEnd, GatewayId, LinkKind, MAX_PATHS, PathSignal,
@@ -11,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::held_packets::{HeldPacket, HeldPackets};
 use crate::budget_exemption::{SessionRules, is_exempt_opening};
-use crate::message::{ShopProfile, Uplink};
+use crate::message::Uplink;
 use crate::{FlowHandle, FlowRecord, SessionStatus};
 
 /// One session, with what the role keeps about its peer in `state`.
@@ -34,6 +35,8 @@ pub(crate) struct Peer<State> {
     pub(super) held_packets: [HeldPackets; 4],
     /// When the rate limit of the `RoutedOpening` messages permits a full burst again.
     pub(super) openings_limited_until: Timestamp,
+    /// At a shop: when the latest datagram that the session has accepted is too old.
+    pub(super) datagrams_expire_at: Timestamp,
     pub(super) handles: FxHashMap<FlowId, FlowHandle>,
 }
 
@@ -44,6 +47,11 @@ impl<State> Peer<State> {
         }
         self.selector.record_signal(now, path, &signal, self.session.has_elastic_backlog(path));
         self.session.handle_signal(now, path, signal);
+    }
+
+    /// This session as the flow table sees it from the gateway with `side` and `own_name`.
+    pub(super) fn get_carrier<'a>(&'a self, side: Side, own_name: &'a str) -> Carrier<'a> {
+        Carrier { peer: self.id, connector: if side == Side::Shop { &self.name } else { own_name } }
     }
 
     /// Discards the hold-downs and loss history of all paths, which the previous hub has caused.

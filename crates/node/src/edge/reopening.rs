@@ -6,8 +6,8 @@ use nestgate_wire::{FlowEnd, ResetReason, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::{EdgeRole, SessionTable};
-use crate::authorization::FlowKey;
 use crate::{Event, FlowHandle, FlowRecord, OpenRetry};
+use nestgate_flow::FlowKey;
 
 /// A stream that has left its session before any of its bytes has reached the destination.
 pub(super) struct DetachedStream {

@@ -1,137 +1,52 @@
-//! Authorizes and classifies routed packets, by the flows that they belong to.
+//! Passes routed packets through the flow table, and acts on its verdict.
 
-mod early_fragments;
-
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::net::IpAddr;
 
 use etherparse::PacketBuilder;
-use nestgate_policy::{Decision, FIRST_USER_PORT, Policy, Protocol};
-use nestgate_proxy::{FlowProfile, ROUTED_MTU, Side};
-use nestgate_wire::{Class, FlowTuple, GatewayId, SpareCapacity, Timestamp};
-use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
-
-use self::early_fragments::EarlyFragments;
-use super::SessionTable;
-use super::tracker::{FlowTracker, FragmentTable, TrackedFlow, TrackingKey};
-use crate::authorization::FlowKey;
-use crate::budget_exemption::is_exempt;
-use crate::message::ShopProfile;
-use crate::packet::{
-    PacketHeaders, PacketKind, UnreachableCode, build_unreachable_error, parse_source_address,
-    reverse_tuple,
+use nestgate_flow::{
+    AllowedPacket, Carrier, Direction, FlowKey, UnreachableCode, build_unreachable_error,
+    parse_source_address, reverse_tuple,
 };
-use crate::{FlowHandle, FlowRequest, Refusal};
+use nestgate_policy::{Decision, Protocol};
+use nestgate_proxy::{FlowProfile, Side};
+use nestgate_wire::{Class, FlowTuple, GatewayId, Timestamp, Transport};
 
-/// The state of the routed packets of all sessions.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct RoutedState {
-    /// A connector has one per shop. A shop has one for all its connectors, under `None`.
-    trackers: FxHashMap<Option<GatewayId>, FlowTracker>,
-    fragments: FragmentTable,
-    #[serde(skip)]
-    early_fragments: EarlyFragments,
-    /// The number of open datagram flows with each tuple. A flow between two shops has two.
-    datagram_flows: HashMap<FlowTuple, u8>,
-}
-
-impl RoutedState {
-    pub(super) fn remove_shop(&mut self, shop: GatewayId) {
-        self.trackers.remove(&Some(shop));
-    }
-
-    pub(super) fn remove_expired(&mut self, now: Timestamp) {
-        let mut trackers = std::mem::take(&mut self.trackers);
-        trackers.values_mut().for_each(|it| it.remove_expired(now, |it| self.has_open_flow(it)));
-        self.trackers = trackers;
-        self.early_fragments.remove_expired(now);
-        self.datagram_flows.release_spare_capacity();
-    }
-
-    /// Keeps what outlives the datagram flows, which an import adds again.
-    pub(super) fn without_open_flows(self) -> Self {
-        Self { datagram_flows: HashMap::new(), ..self }
-    }
-
-    pub(super) fn add_open_flow(&mut self, tuple: FlowTuple) {
-        let flow_count = self.datagram_flows.entry(tuple).or_default();
-        *flow_count = flow_count.saturating_add(1);
-    }
-
-    pub(super) fn remove_open_flow(&mut self, tuple: FlowTuple) {
-        if let Entry::Occupied(mut entry) = self.datagram_flows.entry(tuple) {
-            *entry.get_mut() -= 1;
-            if *entry.get() == 0 {
-                entry.remove();
-            }
-        }
-    }
-
-    /// Whether either end of `tuple` has opened a datagram flow to the other.
-    pub(super) fn has_open_flow(&self, tuple: FlowTuple) -> bool {
-        [tuple, reverse_tuple(tuple)].iter().any(|tuple| self.datagram_flows.contains_key(tuple))
-    }
-
-    pub(super) fn get_tracker(&mut self, shop: Option<GatewayId>) -> &mut FlowTracker {
-        self.trackers.entry(shop).or_default()
-    }
-
-    pub(super) fn find_flow(
-        &self,
-        now: Timestamp,
-        shop: Option<GatewayId>,
-        key: &TrackingKey,
-    ) -> Option<TrackedFlow> {
-        self.trackers.get(&shop)?.find_flow(now, key)
-    }
-}
-
-/// A packet that the policy allows.
-pub(crate) struct RoutedPacket {
-    pub(crate) key: FlowKey,
-    /// The gateway that should get it, because that one knows its flow.
-    pub(crate) peer: Option<GatewayId>,
-    /// Whether it is a real-time datagram, which belongs in a proxied flow.
-    pub(crate) is_realtime: bool,
-    kind: PacketKind,
-    flow: Option<TrackedFlow>,
-}
-
-impl RoutedPacket {
-    /// The far gateway of its flow's previous packet.
-    pub(crate) fn get_previous_peer(&self) -> Option<GatewayId> {
-        self.flow.map(|flow| flow.peer)
-    }
-}
+use super::SessionTable;
+use super::routed_queue::AdmittedPacket;
+use crate::budget_exemption::is_exempt;
+use crate::{Event, FlowHandle, FlowRequest, PacketHeaders, PacketKind, Refusal};
 
 impl From<FlowRequest> for PacketHeaders {
     fn from(FlowRequest { tuple, dscp, .. }: FlowRequest) -> Self {
-        Self {
-            protocol: Protocol::UDP,
-            tuple,
-            traffic_class: dscp << 2,
-            kind: PacketKind::Data,
-            fragment: None,
-        }
+        Self::new(Protocol::UDP, tuple, dscp << 2, PacketKind::Data)
     }
 }
 
 impl<State> SessionTable<State> {
     /// Reads the headers of a local application's packet.
     pub(crate) fn parse_local_packet(&mut self, packet: &[u8]) -> Option<PacketHeaders> {
-        self.routed.fragments.parse_packet(None, packet)
+        self.flow_table.fragments.parse_packet(None, packet)
     }
 
-    /// At a connector: whether a packet for `shop` belongs to a known routed flow.
-    pub(crate) fn is_tracked(
+    /// Classifies a packet of the session at `index`; `None` if the policy denies its flow.
+    pub(crate) fn classify_packet(
         &self,
         now: Timestamp,
-        shop: GatewayId,
+        index: usize,
         headers: &PacketHeaders,
-    ) -> bool {
-        self.find_tracked_flow(now, Some(shop), headers, false).is_some_and(|it| !it.is_proxied)
+        is_local: bool,
+    ) -> Option<AllowedPacket> {
+        self.flow_table.classify_packet(now, self.get_direction(index, is_local), headers).ok()
+    }
+
+    /// The profile of `packet`, if the session at `index` may carry it.
+    pub(crate) fn authorize_packet(
+        &self,
+        index: usize,
+        packet: &AllowedPacket,
+    ) -> Option<FlowProfile> {
+        let profile = self.flow_table.authorize_packet(packet, self.get_carrier(index))?;
+        Some(self.apply_budget_exemption(index, &packet.key, profile))
     }
 
     /// At a connector: whether the policy allows a packet for `shop`, but only through other connectors.
@@ -142,19 +57,16 @@ impl<State> SessionTable<State> {
         headers: &PacketHeaders,
     ) -> bool {
         self.find_index(shop).is_some_and(|index| {
-            let packet =
-                self.resolve_packet(now, Some(shop), &self.peers[index].shop, headers, false);
-            packet.is_some_and(|packet| self.authorize(index, &packet.key, true).is_none())
+            let packet = self.classify_packet(now, index, headers, true);
+            packet.is_some_and(|packet| self.authorize_packet(index, &packet).is_none())
         })
     }
 
     /// See [`Edge::has_routed_flow`](crate::Edge::has_routed_flow).
     pub(crate) fn has_routed_flow(&self, now: Timestamp, headers: &PacketHeaders) -> bool {
-        let Some(roster) = &self.roster else {
-            return self.find_tracked_flow(now, None, headers, true).is_some();
-        };
-        let shop = roster.find_by_address(headers.tuple.destination.ip());
-        shop.is_some_and(|shop| self.is_tracked(now, shop.key.derive_id(), headers))
+        let direction = self.find_local_direction(headers);
+        let flow = self.flow_table.find_flow(now, direction, headers.protocol, headers.tuple);
+        flow.is_some_and(|flow| !flow.is_proxied || self.side == Side::Shop)
     }
 
     /// Sends the opener of `flow` a port-unreachable error. The client of a forward has no address to
@@ -189,93 +101,25 @@ impl<State> SessionTable<State> {
         Some(())
     }
 
-    /// Decides whether a packet is the opener's or a reply; `None` if the policy denies its flow.
-    /// A tracked flow never changes its opener. `shop` is `None` at a shop.
-    pub(crate) fn resolve_packet(
-        &self,
-        now: Timestamp,
-        shop: Option<GatewayId>,
-        profile: &ShopProfile,
-        headers: &PacketHeaders,
-        is_from_shop: bool,
-    ) -> Option<RoutedPacket> {
-        let source = headers.tuple.source.ip();
-        let is_own_address = profile.prefixes.iter().any(|prefix| prefix.contains(&source));
-        if is_own_address != is_from_shop || source.is_unspecified() {
-            return None;
-        }
-        let policy = self.select_policy(shop)?;
-        let decide =
-            |key: FlowKey| key.decide(policy, profile, self.roster.as_deref(), is_from_shop);
-        let flow = self.find_tracked_flow(now, shop, headers, is_from_shop);
-        // A `RoutedOpening` can arrive before the SYN.
-        let opener_group = flow.and_then(|flow| flow.opener_group);
-        let (sender_key, kind) =
-            (FlowKey { opener_group, ..FlowKey::from_packet(headers) }, headers.kind);
-        let flow = flow.filter(|_| kind != PacketKind::Opening);
-        let mut key = flow.map_or(sender_key, |flow| flow.build_key(sender_key, is_from_shop));
-        let mut decision = decide(key)?;
-        // The decision that the flow would have if this packet had been its first.
-        let alternative_key =
-            FlowKey { dscp: sender_key.dscp, is_class_reversed: key.is_reply, ..key };
-        if alternative_key != key
-            && kind == PacketKind::Data
-            && let Some(alternative) = decide(alternative_key)
-            && is_promotion(policy, &key, &decision, &alternative)
-        {
-            (key, decision) = (alternative_key, alternative);
-        }
-        let is_realtime = decision.realtime && kind == PacketKind::Data;
-        // Any connector can take over a datagram flow, unless only a reply is allowed.
-        let needs_peer = |flow: &TrackedFlow| match is_realtime {
-            true => !flow.is_proxied || (key.is_reply && decide(sender_key).is_none()),
-            false => key.is_reply,
-        };
-        let peer = flow.filter(needs_peer).map(|flow| flow.peer);
-        Some(RoutedPacket { key, peer, is_realtime, kind, flow })
-    }
-
-    /// Keeps a denied flow tracked while its opener sends, so that replies cannot reopen it.
-    pub(super) fn refresh_denied_flow(
-        &mut self,
-        now: Timestamp,
-        shop: Option<GatewayId>,
-        headers: &PacketHeaders,
-        is_from_shop: bool,
-    ) {
-        let flow = self.find_tracked_flow(now, shop, headers, is_from_shop);
-        if let Some(flow) = flow.filter(|flow| flow.opened_by_shop == is_from_shop) {
-            let key = TrackingKey::new(headers.protocol, headers.tuple, is_from_shop);
-            self.routed.get_tracker(shop).record_flow(key, TrackedFlow { used_at: now, ..flow });
+    /// Records the denial of a local application's packet.
+    pub(super) fn deny_local_packet(&mut self, now: Timestamp, headers: &PacketHeaders) {
+        let direction = self.find_local_direction(headers);
+        let key = self.flow_table.deny_packet(now, direction, headers);
+        if let Some(index) = direction.shop.and_then(|shop| self.find_index(shop)) {
+            self.check_candidate(index, &key, true);
         }
     }
 
-    /// Like [`refresh_denied_flow`](Self::refresh_denied_flow), for a local application's packet.
-    pub(super) fn record_local_denial(&mut self, now: Timestamp, headers: &PacketHeaders) {
-        let address = headers.tuple.destination.ip();
-        let record = self.roster.as_ref().and_then(|roster| roster.find_by_address(address));
-        let shop = record.map(|record| record.key.derive_id());
-        if let Some(index) = shop.and_then(|shop| self.find_index(shop)) {
-            self.check_denied_packet(now, index, headers, true);
-        }
-        self.refresh_denied_flow(now, shop, headers, self.is_from_shop(true));
-    }
-
-    /// Like [`check_candidate`](Self::check_candidate), for a packet that the policy denies.
-    pub(super) fn check_denied_packet(
+    /// Records the denial of a packet of the session at `index`.
+    pub(super) fn deny_packet(
         &mut self,
         now: Timestamp,
         index: usize,
         headers: &PacketHeaders,
         is_local: bool,
     ) {
-        let (key, is_from_shop) = (FlowKey::from_packet(headers), self.is_from_shop(is_local));
-        let flow = self.find_tracked_flow(now, self.get_shop_id(index), headers, is_from_shop);
-        self.check_candidate(
-            index,
-            &flow.map_or(key, |it| it.build_key(key, is_from_shop)),
-            is_local,
-        );
+        let key = self.flow_table.deny_packet(now, self.get_direction(index, is_local), headers);
+        self.check_candidate(index, &key, is_local);
     }
 
     /// Queues a local application's packet in the session at `index`.
@@ -283,26 +127,23 @@ impl<State> SessionTable<State> {
         &mut self,
         now: Timestamp,
         index: usize,
-        routed: &RoutedPacket,
+        allowed: &AllowedPacket,
         packet: &[u8],
     ) -> Result<(), Refusal> {
-        if routed.is_realtime {
+        if allowed.is_realtime() {
             return Err(Refusal::NeedsFlow);
         }
         let FlowProfile { class, realtime, .. } =
-            self.admit_packet(now, index, routed, true).ok_or(Refusal::Denied)?;
-        if packet.len() > ROUTED_MTU {
-            return Err(Refusal::TooBig { mtu: ROUTED_MTU as u16 });
-        }
-        self.record_sent_packet(now, &routed.key, class, packet);
+            self.admit_packet(now, index, allowed, packet).ok_or(Refusal::Denied)?;
+        let key = &allowed.key;
+        self.check_candidate(index, key, true);
+        self.announce_opener_group(now, index, allowed);
         // The first hop between two shops confirms a datagram before the second hop can lose it.
-        let is_second_hop_error = routed.kind == PacketKind::Error
-            && routed.key.protocol == Protocol::UDP
-            && self
-                .roster
-                .as_ref()
-                .is_some_and(|it| it.find_by_address(routed.key.tuple.source.ip()).is_some());
-        if let Some(flow) = routed.flow.filter(|_| is_second_hop_error)
+        let is_second_hop_error = allowed.kind == PacketKind::Error
+            && key.protocol == Protocol::UDP
+            && self.find_shop(key.tuple.source.ip()).is_some();
+        if let Some(flow) = allowed.get_flow().filter(|_| is_second_hop_error)
+            && packet.len() <= nestgate_proxy::ROUTED_MTU
             && self.update(index, |peer| match flow.is_proxied {
                 true => peer.session.send_datagram_error(packet),
                 false => peer.session.send_routed_error(now, packet),
@@ -310,76 +151,69 @@ impl<State> SessionTable<State> {
         {
             return Ok(());
         }
-        if self.peers[index].session.flows.is_class_shed(class) && !is_exempt(&routed.key) {
-            return Err(nestgate_proxy::DatagramRefusal::NoPath.into());
-        }
-        let flow_hash = routed.key.compute_hash();
-        let result =
-            self.update(index, |peer| peer.session.send_routed(now, class, flow_hash, packet));
-        let queue = &mut self.peers[index].held_packets[class as usize];
-        if result.is_err() && !realtime && queue.hold_packet(now, flow_hash, packet) {
-            return Ok(());
-        }
-        // The queue is full. TCP repairs a drop, whereas an error would abort its `connect`.
-        if result.is_err() && routed.key.protocol == Protocol::TCP && queue.is_holding(now) {
-            self.counters[class as usize].routed_packets_dropped += 1;
-            return Ok(());
-        }
-        Ok(result?)
+        let admitted = AdmittedPacket { key: *key, class, realtime, is_exempt: is_exempt(key) };
+        self.queue_routed(now, index, &admitted, packet)
     }
 
     /// The key of a packet that the session at `index` has received, if the policy allows it.
     pub(super) fn accept_ip_packet(&mut self, index: usize, packet: &[u8]) -> Option<FlowKey> {
-        let peer = &self.peers[index];
-        let (now, shop) = (peer.session.get_receive_time(), self.get_shop_id(index));
-        let Some(headers) = self.routed.fragments.parse_packet(Some(peer.id), packet) else {
-            self.routed.early_fragments.hold_fragment(now, peer.id, packet);
+        let peer = &mut self.peers[index];
+        let now = peer.session.get_receive_time();
+        let Some(headers) = self.flow_table.fragments.parse_packet(Some(peer.id), packet) else {
+            self.early_fragments.hold_fragment(now, peer.id, packet);
             return None;
         };
-        for fragment in self.routed.early_fragments.take_fragments(now, peer.id, &headers) {
-            self.peers[index].session.requeue_received_packet(fragment);
+        for fragment in self.early_fragments.take_fragments(now, peer.id, &headers) {
+            peer.session.requeue_received_packet(fragment);
         }
-        let peer = &self.peers[index];
-        if headers.kind == PacketKind::Error && self.has_other_shop_source(index, packet) {
-            return None;
-        }
-        let routed = self.resolve_packet(now, shop, &peer.shop, &headers, shop.is_some());
-        if let Some(RoutedPacket { key, is_realtime: true, flow: Some(flow), .. }) = routed
-            && self.authorize(index, &key, false).is_some()
-            && self.handle_bypassing_datagram(now, index, &key, flow)
+        // A router in a shop can send errors from an address that is in no shop's prefixes.
+        if headers.kind == PacketKind::Error
+            && let Some(owner) = parse_source_address(packet).and_then(|it| self.find_shop(it))
+            && owner != self.peers[index].id
         {
-            self.send_error(now, index, &headers, packet, UnreachableCode::Host);
             return None;
         }
-        let allowed = routed.filter(|it| self.admit_packet(now, index, it, false).is_some());
-        if allowed.is_some() {
-            self.record_received_packet(now, &headers, packet);
-        } else {
-            self.check_denied_packet(now, index, &headers, false);
-            self.refresh_denied_flow(now, shop, &headers, shop.is_some());
-            // A shop cannot know that some packets are denied, such as one for another shop's segment.
-            let source = headers.tuple.source.ip();
-            let is_own_address =
-                self.peers[index].shop.prefixes.iter().any(|it| it.contains(&source));
-            let code = match (shop, is_own_address) {
-                (Some(_), true) => Some(UnreachableCode::Prohibited),
-                // A shop may only lack the connector's version yet, so its error must end no socket.
-                (None, false) if headers.protocol != Protocol::TCP => Some(UnreachableCode::Host),
-                _ => None,
-            };
-            if let Some(code) = code.filter(|_| self.policy.is_some()) {
-                self.send_error(now, index, &headers, packet, code);
+        if let Some(allowed) = self.classify_packet(now, index, &headers, false) {
+            if allowed.is_realtime() && self.is_bypass_refused(now, index, &allowed) {
+                self.send_error(now, index, &headers, packet, UnreachableCode::Host);
+                return None;
+            }
+            if self.admit_packet(now, index, &allowed, packet).is_some() {
+                self.record_received_packet(now, &headers, packet);
+                return Some(allowed.key);
             }
         }
-        allowed.map(|packet| packet.key)
+        self.deny_packet(now, index, &headers, false);
+        // A shop cannot know that some packets are denied, such as one for another shop's segment.
+        let is_from_shop = self.get_classifier(index)?.is_shop_address(headers.tuple.source.ip());
+        let code = match (self.side, is_from_shop) {
+            (Side::Connector, true) => UnreachableCode::Prohibited,
+            // A shop may only lack the connector's version yet, so its error must end no socket.
+            (Side::Shop, false) if headers.protocol != Protocol::TCP => UnreachableCode::Host,
+            _ => return None,
+        };
+        self.send_error(now, index, &headers, packet, code);
+        None
     }
 
-    /// At a connector: whether `packet` has the source address of a shop other than the session's. A
-    /// router in a shop can send errors from an address that is in no shop's prefixes.
-    fn has_other_shop_source(&self, index: usize, packet: &[u8]) -> bool {
-        let owner =
-            parse_source_address(packet).and_then(|it| self.roster.as_ref()?.find_by_address(it));
-        owner.is_some_and(|record| record.key != self.peers[index].session.get_peer_key())
+    /// Takes a real-time datagram that the session at `index` has routed. If that bypasses a datagram
+    /// flow, it asks the driver for a flow with that session.
+    fn is_bypass_refused(&mut self, now: Timestamp, index: usize, packet: &AllowedPacket) -> bool {
+        if self.authorize_packet(index, packet).is_none() {
+            return false;
+        }
+        let (is_new_bypass, is_refused) =
+            self.flow_table.record_routed_datagram(now, packet, self.peers[index].id);
+        if is_new_bypass {
+            let FlowKey { tuple, dscp, .. } = packet.key;
+            if self.side == Side::Shop {
+                self.close_bypassed_flows(index, tuple);
+            }
+            let request =
+                FlowRequest { transport: Transport::Udp, tuple: reverse_tuple(tuple), dscp };
+            self.events.push_back(Event::DatagramFlowNeeded(request));
+        }
+        is_refused
     }
 
     /// Answers a packet of the far gateway. The errors share one flow queue of the lowest class that
@@ -400,51 +234,17 @@ impl<State> SessionTable<State> {
         }
     }
 
-    /// Checks that the session may carry the packet, records its flow, and returns its profile.
+    /// Checks that the session at `index` may carry `packet`, records it, and returns its profile.
     fn admit_packet(
         &mut self,
         now: Timestamp,
         index: usize,
-        &RoutedPacket { key, kind, flow: previous, .. }: &RoutedPacket,
-        is_local: bool,
+        allowed: &AllowedPacket,
+        packet: &[u8],
     ) -> Option<FlowProfile> {
-        let profile = self.authorize(index, &key, is_local)?;
-        if is_local {
-            self.check_candidate(index, &key, is_local);
-        }
-        if kind != PacketKind::Error {
-            let mut flow =
-                TrackedFlow::new(now, self.peers[index].id, &key, self.is_from_shop(is_local));
-            flow.is_proxied =
-                previous.is_some_and(|it| it.is_proxied) && self.routed.has_open_flow(key.tuple);
-            if flow.opener_group.is_some() {
-                // `previous` is `None` for each echo request.
-                let key = TrackingKey::new(key.protocol, key.tuple, self.is_from_shop(is_local));
-                let tracked = self.routed.find_flow(now, self.get_shop_id(index), &key);
-                flow.informed_instance = tracked.and_then(|it| it.informed_instance);
-            }
-            let instance = self.peers[index].session.get_peer_instance();
-            if is_local
-                && (flow.opener_group.is_none() || flow.informed_instance != instance)
-                && let Some(group) = self.send_routed_opening(now, index, &key)
-            {
-                (flow.opener_group, flow.informed_instance) = (Some(group), instance);
-            }
-            self.record_flow(index, &key, is_local, flow);
-        }
-        Some(profile)
-    }
-
-    /// Stores `flow` as the flow of the packets with `key` in the session at `index`.
-    pub(super) fn record_flow(
-        &mut self,
-        index: usize,
-        key: &FlowKey,
-        is_local: bool,
-        flow: TrackedFlow,
-    ) {
-        let key = TrackingKey::new(key.protocol, key.tuple, self.is_from_shop(is_local));
-        self.routed.get_tracker(self.get_shop_id(index)).record_flow(key, flow);
+        let carrier = self.peers[index].get_carrier(self.side, &self.name);
+        let profile = self.flow_table.admit_packet(now, allowed, carrier, packet.len())?;
+        Some(self.apply_budget_exemption(index, &allowed.key, profile))
     }
 
     /// The decision about `key` for the shop of the session at `index`, through any connector.
@@ -454,58 +254,28 @@ impl<State> SessionTable<State> {
         key: &FlowKey,
         is_local: bool,
     ) -> Option<Decision> {
-        let policy = self.select_policy(self.get_shop_id(index))?;
-        let roster = self.roster.as_deref();
-        key.decide(policy, &self.peers[index].shop, roster, self.is_from_shop(is_local))
+        self.get_classifier(index)?.decide_flow(key, self.is_from_shop(is_local)).ok()
+    }
+
+    pub(super) fn get_carrier(&self, index: usize) -> Carrier<'_> {
+        self.peers[index].get_carrier(self.side, &self.name)
+    }
+
+    pub(super) fn get_direction(&self, index: usize, is_local: bool) -> Direction {
+        Direction { shop: self.get_shop_id(index), is_from_shop: self.is_from_shop(is_local) }
     }
 
     pub(super) fn is_from_shop(&self, is_local: bool) -> bool {
         is_local == (self.side == Side::Shop)
     }
 
-    fn find_tracked_flow(
-        &self,
-        now: Timestamp,
-        shop: Option<GatewayId>,
-        headers: &PacketHeaders,
-        is_from_shop: bool,
-    ) -> Option<TrackedFlow> {
-        let key = TrackingKey::new(headers.protocol, headers.tuple, is_from_shop);
-        self.routed.find_flow(now, shop, &key)
+    /// At a connector: the shop whose prefixes contain `address`.
+    pub(crate) fn find_shop(&self, address: IpAddr) -> Option<GatewayId> {
+        self.flow_table.get_roster()?.find_id_by_address(address)
     }
-}
 
-/// Whether a flow with the decision `current` takes the class `alternative`, which its packet with
-/// `key` would have as a first packet.
-///
-/// Which packet of a call a gateway sees first is chance, as after a restart. Perhaps only one
-/// direction has a rule, or only some packets have the DSCP. A real-time flow stays real-time.
-fn is_promotion(
-    policy: &Policy,
-    key: &FlowKey,
-    current: &Decision,
-    alternative: &Decision,
-) -> bool {
-    let becomes_realtime = alternative.realtime && !current.realtime;
-    if !key.is_reply {
-        return becomes_realtime;
+    fn find_local_direction(&self, headers: &PacketHeaders) -> Direction {
+        let shop = self.find_shop(headers.tuple.destination.ip());
+        Direction { shop, is_from_shop: self.side == Side::Shop }
     }
-    let Some(rule) = alternative.rule.map(|index| &policy.document().rules[index]) else {
-        return false;
-    };
-    // A client's port can lie in a rule's range by chance, so ports override no other rule.
-    let overrides_current = match current.rule {
-        None => alternative.realtime || !current.realtime,
-        Some(_) => {
-            becomes_realtime
-                && !rule.dscp.is_empty()
-                && is_earlier_rule(alternative.rule, current.rule)
-        }
-    };
-    overrides_current && key.tuple.source.port() >= FIRST_USER_PORT
-}
-
-/// Compares indexes of rules. `None` is the default class, which follows all rules.
-pub(super) fn is_earlier_rule(rule: Option<usize>, other: Option<usize>) -> bool {
-    rule.is_some_and(|rule| other.is_none_or(|other| rule < other))
 }

@@ -10,7 +10,7 @@ use crate::leg_keepalive::USED_KEEPALIVE;
 use crate::message::{
     Answer, Bottleneck, ConnectorReport, ConnectorState, MAX_CONNECTORS_PER_MESSAGE,
     MAX_POOL_MEMBERS, MAX_WATCHED_CONNECTORS, Message, OVERLOAD_REPORT_LIFETIME, PoolMember, Query,
-    ShopProfile,
+    ShopProfile, compute_profile_hash,
 };
 use crate::{Event, StoreRequest, select_worker};
 
@@ -406,7 +406,8 @@ impl Hub {
                 Some(Confirmation::Read { nonce, version }) => Some((nonce, version)),
                 _ => None,
             },
-            profile: profile.filter(|profile| profile.compute_hash() != state.query.profile_hash),
+            profile: profile
+                .filter(|profile| compute_profile_hash(profile) != state.query.profile_hash),
             connectors: reports.collect(),
             has_connectors: legs.iter().any(|(_, leg)| leg.state.state.is_reachable()),
             is_draining: self.drain_started_at.is_some(),

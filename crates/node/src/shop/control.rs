@@ -252,7 +252,7 @@ impl Shop {
                 let overrides = text.select_uplink_entries(self.policy.get_name(), &profile.group);
                 self.uplink_plan.list_link_kinds(&overrides)
             });
-        self.sessions.set_policy(now, policy.clone());
+        self.sessions.set_policy(now, policy.clone(), Some(profile.clone()));
         self.policy.announce_policy(Some(&profile.group), &mut self.sessions.events);
     }
 

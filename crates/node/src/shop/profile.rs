@@ -6,7 +6,7 @@
 use nestgate_policy::InventoryVersion;
 
 use super::Shop;
-use crate::message::{Answer, ShopProfile};
+use crate::message::{Answer, ShopProfile, compute_profile_hash};
 use crate::{Event, InventorySource, ShopAddresses};
 
 /// Where the shop's entry is from.
@@ -64,7 +64,7 @@ impl Shop {
 
     pub(super) fn announce_profile(&mut self) {
         let Some(profile) = &self.profile else { return };
-        self.profile_hash = profile.compute_hash();
+        self.profile_hash = compute_profile_hash(profile);
         self.sessions.events.push_back(Event::ShopAddresses(ShopAddresses {
             own_prefixes: profile.prefixes.clone(),
             shop_ranges: profile.shop_ranges.clone(),

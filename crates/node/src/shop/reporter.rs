@@ -6,12 +6,12 @@ use nestgate_wire::{Class, GatewayId, Impairment, PolicyVersion, Timestamp};
 
 use super::Shop;
 use super::hub_link::HubState;
-use crate::authorization::FlowKey;
 use crate::health::{REPORT_INTERVAL, RecentCounts, RecentVoice, ReportState};
 use crate::message::Message;
 use crate::shop_event::{EventQueue, ShopEvent};
 use crate::uplink_log::UplinkLog;
 use crate::{LossCounts, Refusal, TrafficReport, UplinkUsage};
+use nestgate_flow::{Classifier, FlowKey};
 
 /// The classes whose choice of uplink is logged.
 const PINNED_CLASSES: [Class; 2] = [Class::Payment, Class::Voice];
@@ -110,9 +110,9 @@ impl Shop {
     /// access rule denies is that rule's purpose.
     pub(super) fn record_denial(&mut self, now: Timestamp, key: &FlowKey) -> Refusal {
         let is_allowed = |policy: Option<&Policy>| {
-            policy
-                .zip(self.profile.as_ref())
-                .is_some_and(|(policy, profile)| key.decide(policy, profile, None, true).is_some())
+            policy.zip(self.profile.as_ref()).is_some_and(|(policy, profile)| {
+                Classifier::for_shop(policy, profile).decide_flow(key, true).is_ok()
+            })
         };
         let policy = self.policy.get_policy().map(|policy| &**policy);
         if is_allowed(policy.and_then(Policy::get_stable)) && !is_allowed(policy) {

@@ -1,11 +1,11 @@
 //! The shop's part of the [`Edge`](crate::Edge) interface.
 
-use nestgate_policy::Protocol;
+use nestgate_flow::{AllowedPacket, Classifier, Direction, FlowKey};
+use nestgate_policy::{Decision, Protocol};
 use nestgate_wire::{Attachment, GatewayId, Timestamp};
 
 use super::{ConnectorView, Shop};
-use crate::authorization::FlowKey;
-use crate::edge::{EdgeRole, RoutedPacket, SessionTable};
+use crate::edge::{EdgeRole, SessionTable};
 use crate::message::ConnectorState;
 use crate::policy_agent::PolicyAgent;
 use crate::{EdgeState, PacketHeaders, Refusal};
@@ -26,18 +26,13 @@ impl EdgeRole for Shop {
     }
 
     fn find_session(&mut self, now: Timestamp, key: &FlowKey) -> Result<usize, Refusal> {
-        let (policy, profile) =
-            self.policy.get_policy().zip(self.profile.as_ref()).ok_or(Refusal::NotReady)?;
-        let decision =
-            key.decide(policy, profile, None, true).ok_or_else(|| self.record_denial(now, key))?;
-        self.select_connector(now, &decision)
-            .and_then(|connector| self.open_session(now, connector))
-            .ok_or(Refusal::Denied)
+        let decision = self.get_classifier().ok_or(Refusal::NotReady)?.decide_flow(key, true);
+        let decision = decision.map_err(|_| self.record_denial(now, key))?;
+        self.select_session(now, &decision)
     }
 
     fn has_alternative(&self, key: &FlowKey) -> bool {
-        let inputs = self.policy.get_policy().zip(self.profile.as_ref());
-        let decision = inputs.and_then(|(policy, profile)| key.decide(policy, profile, None, true));
+        let decision = self.get_classifier().and_then(|it| it.decide_flow(key, true).ok());
         decision.is_some_and(|decision| self.services.has_two_working(decision.service))
     }
 
@@ -45,17 +40,16 @@ impl EdgeRole for Shop {
         &mut self,
         now: Timestamp,
         headers: &PacketHeaders,
-    ) -> Result<(usize, RoutedPacket), Refusal> {
-        let profile = self.policy.get_policy().and(self.profile.as_ref());
-        let profile = profile.ok_or(Refusal::NotReady)?;
-        let packet = self.sessions.resolve_packet(now, None, profile, headers, true);
-        let packet =
-            packet.ok_or_else(|| self.record_denial(now, &FlowKey::from_packet(headers)))?;
+    ) -> Result<(usize, AllowedPacket), Refusal> {
+        self.get_classifier().ok_or(Refusal::NotReady)?;
+        let direction = Direction { shop: None, is_from_shop: true };
+        let packet = self.sessions.flow_table.classify_packet(now, direction, headers);
+        let packet = packet.map_err(|_| self.record_denial(now, &FlowKey::from_packet(headers)))?;
         // Only the connector that carried the opener's packets knows that a reply is one.
-        let index = match packet.peer.and_then(|id| self.find_session_with_path(id)) {
+        let index = match packet.required_peer.and_then(|id| self.find_session_with_path(id)) {
             Some(index) => index,
             None => {
-                let current = self.find_session(now, &packet.key)?;
+                let current = self.select_session(now, &packet.decision)?;
                 self.find_previous_session(&packet, current).unwrap_or(current)
             }
         };
@@ -101,6 +95,16 @@ impl EdgeRole for Shop {
 }
 
 impl Shop {
+    fn get_classifier(&self) -> Option<Classifier<'_>> {
+        Some(Classifier::for_shop(self.policy.get_policy()?, self.profile.as_ref()?))
+    }
+
+    /// The session for a new flow with `decision`.
+    fn select_session(&mut self, now: Timestamp, decision: &Decision) -> Result<usize, Refusal> {
+        let connector = self.select_connector(now, decision);
+        connector.and_then(|connector| self.open_session(now, connector)).ok_or(Refusal::Denied)
+    }
+
     fn find_session_with_path(&self, connector: GatewayId) -> Option<usize> {
         let index = self.sessions.find_index(connector);
         index.filter(|&index| self.sessions.peers[index].session.get_routes().control.is_some())
@@ -109,8 +113,8 @@ impl Shop {
     /// The session other than `current` that has carried the routed flow of `packet`, while its connector
     /// works. Another connector could translate the flow to another address. That would end a TCP
     /// connection, so only other protocols leave a full or slow connector.
-    fn find_previous_session(&self, packet: &RoutedPacket, current: usize) -> Option<usize> {
-        let connector = packet.get_previous_peer().filter(|_| !packet.is_realtime)?;
+    fn find_previous_session(&self, packet: &AllowedPacket, current: usize) -> Option<usize> {
+        let connector = packet.get_flow().filter(|_| !packet.is_realtime())?.peer;
         if packet.key.protocol != Protocol::TCP && self.services.is_avoided(connector) {
             return None;
         }
@@ -119,6 +123,6 @@ impl Shop {
         let state = self.find_session_link(peer)?.find_report(connector)?.state;
         let is_working =
             state == ConnectorState::Up && !self.services.unresponsive.contains(&connector);
-        (is_working && self.sessions.authorize(index, &packet.key, true).is_some()).then_some(index)
+        (is_working && self.sessions.authorize_packet(index, packet).is_some()).then_some(index)
     }
 }

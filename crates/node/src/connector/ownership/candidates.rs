@@ -5,8 +5,8 @@ use nestgate_policy::{Policy, Roster, ShopRecord};
 use nestgate_wire::GatewayId;
 use rustc_hash::FxHashMap;
 
-use crate::authorization::FlowKey;
 use crate::{PacketHeaders, PacketKind};
+use nestgate_flow::FlowKey;
 
 /// A connector, with its site.
 type Member = (GatewayId, Option<SiteId>);

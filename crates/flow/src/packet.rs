@@ -54,6 +54,11 @@ pub(crate) struct Fragment {
 }
 
 impl PacketHeaders {
+    /// The headers of an unfragmented packet.
+    pub fn new(protocol: Protocol, tuple: FlowTuple, traffic_class: u8, kind: PacketKind) -> Self {
+        Self { protocol, tuple, traffic_class, kind, fragment: None }
+    }
+
     /// Returns `None` for a malformed packet, and for a first fragment that ends before its ports.
     pub fn parse(packet: &[u8]) -> Option<Self> {
         let (outer, transport) = parse_headers(packet)?;
@@ -120,19 +125,22 @@ impl PacketHeaders {
 
 /// The flags and the payload of a TCP segment, or the payload of a UDP datagram.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Segment {
-    pub(crate) is_syn: bool,
-    pub(crate) is_fin: bool,
-    pub(crate) is_reset: bool,
+pub struct Segment {
+    /// The SYN flag.
+    pub is_syn: bool,
+    /// The FIN flag.
+    pub is_fin: bool,
+    /// The RST flag.
+    pub is_reset: bool,
     /// The bytes of payload.
-    pub(crate) length: usize,
+    pub length: usize,
     /// For TCP: the sequence number after the payload.
-    pub(crate) end_sequence: Option<u32>,
+    pub end_sequence: Option<u32>,
 }
 
 impl Segment {
     /// Returns `None` for other protocols, and for fragments after the first.
-    pub(crate) fn parse(packet: &[u8]) -> Option<Self> {
+    pub fn parse(packet: &[u8]) -> Option<Self> {
         let (headers, transport) = parse_headers(packet)?;
         match headers.protocol {
             _ if headers.fragment.is_some_and(|fragment| !fragment.is_first) => None,
@@ -157,7 +165,7 @@ impl Segment {
 }
 
 /// Whether `packet` is an ICMP destination-unreachable error, other than "fragmentation needed".
-pub(crate) fn is_unreachable_error(packet: &[u8]) -> bool {
+pub fn is_unreachable_error(packet: &[u8]) -> bool {
     parse_headers(packet).is_some_and(|(headers, transport)| match (headers.protocol, transport) {
         (Protocol::ICMP, [icmpv4::TYPE_DEST_UNREACH, code, ..]) => {
             *code != icmpv4::CODE_DST_UNREACH_NEED_FRAG
@@ -169,14 +177,17 @@ pub(crate) fn is_unreachable_error(packet: &[u8]) -> bool {
 
 /// Why the destination of a packet is unreachable.
 #[derive(Clone, Copy)]
-pub(crate) enum UnreachableCode {
+pub enum UnreachableCode {
+    /// No path leads to the host.
     Host,
+    /// Nothing listens on the port.
     Port,
+    /// The policy denies the flow.
     Prohibited,
 }
 
 /// The error that a router or a firewall at the destination of `packet` would send.
-pub(crate) fn build_unreachable_error(
+pub fn build_unreachable_error(
     headers: &PacketHeaders,
     packet: &[u8],
     code: UnreachableCode,
@@ -214,11 +225,12 @@ pub(crate) fn build_unreachable_error(
 }
 
 /// The source in the IP header. The [`PacketHeaders`] of an ICMP error have that of its flow.
-pub(crate) fn parse_source_address(packet: &[u8]) -> Option<IpAddr> {
+pub fn parse_source_address(packet: &[u8]) -> Option<IpAddr> {
     Some(parse_headers(packet)?.0.tuple.source.ip())
 }
 
-pub(crate) fn reverse_tuple(tuple: FlowTuple) -> FlowTuple {
+/// The addresses of the packets in the other direction.
+pub fn reverse_tuple(tuple: FlowTuple) -> FlowTuple {
     FlowTuple { source: tuple.destination, destination: tuple.source }
 }
 
