@@ -110,6 +110,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [fast-path](fast-path.md) | three stages under the session; the call stage; prefetching and a lower fixed cost, which failed | |
 | [fast-path-uploads](fast-path-uploads.md) | the receive stage: batches, writes from the packet, confirmation at report time | |
 | [fast-path-downloads](fast-path-downloads.md) | the send stage: timers per subflow, bursts without the scheduler, reads into the send buffer | |
+| [fast-path-events](fast-path-events.md) | half the writes and reports of a full connector; staged prefetches; direct packets for video | |
 | [hub-datapath](hub-datapath.md) | the hub's redesigns, its receive ring, and each batching rule | partly: [priority](priority.md) has two rings |
 | [capacity](capacity.md) | capacity on given cores with the kernel counted; direct packets and other savings per call | |
 | [capacity-benchmark](capacity-benchmark.md) | the benchmark with loss, other mixes and several hubs, and its runs of the fast path | |

@@ -69,6 +69,8 @@ pub(crate) enum DatagramHeader {
     /// Chunks of video or bulk follow, each with its header. `number` counts a subflow's packets.
     Chunks {
         number: u64,
+        /// Whether the flow of the last chunk has no further unsent bytes, for which its write could wait.
+        is_drained: bool,
     },
     /// The sender has discarded its flows with this instance of the receiver, which must start a new one.
     Retired {
@@ -141,6 +143,9 @@ pub(crate) struct Report {
     pub(crate) batch_micros: u16,
     /// The numbers of the latest routed packets that have arrived; `None` if the sender confirms none.
     pub(crate) routed: Option<Vec<DatagramReceipt>>,
+    /// The milliseconds within which the sender reports video and bulk. 0 means 100, and that the
+    /// sender expects the same of its peer.
+    pub(crate) interval_millis: u8,
 }
 
 /// What tightens the receiver's bound of the clock offset. Times are microseconds.

@@ -3,6 +3,7 @@
 pub(crate) mod connection;
 pub(crate) mod direct;
 pub(crate) mod handshake_repeater;
+pub(crate) mod packet_pool;
 pub(crate) mod recovery;
 pub(crate) mod segment;
 pub(crate) mod segmented_packet;

@@ -108,6 +108,8 @@ pub(crate) struct Scheduler<'a, Emit> {
     pub(crate) now: Timestamp,
     pub(crate) lowest_priority: Priority,
     pub(crate) batch_time: f64,
+    /// How much later than usual the peer reports video and bulk.
+    pub(crate) extra_report_delay: Duration,
     pub(crate) routes: &'a Routes,
     pub(crate) paths: &'a mut [PathSender; MAX_PATHS],
     pub(crate) subflows: &'a mut SubflowSet,
@@ -271,7 +273,7 @@ fn emit_payload(
 }
 
 /// Gives the flows of `class` their turns until the packet is full. Each flow keeps its first
-/// `skip` unsent bytes.
+/// `skip` unsent bytes. A busy receiver gets each flow's bytes in few chunks, as each costs it a write.
 fn fill_packet(
     now: Timestamp,
     writer: &mut ChunkWriter<'_>,
@@ -286,16 +288,19 @@ fn fill_packet(
         }
         _ => usize::MAX,
     };
+    let is_peer_busy = class >= Class::Video && !flows.coalescer.peer_batch_time.is_zero();
     while writer.has_capacity()
         && let Some(id) = flows.find_sendable_flow(class, skip)
     {
+        if is_peer_busy && writer.is_next_packet_better(flows.get_unsent_length(id)) {
+            break;
+        }
         let length = writer.add_chunk(flows, id, skip, max_turn);
         if !takes_first_bytes(skip) {
             flows.wake_writer(now, id);
             continue;
         }
-        let is_drained =
-            flows.get_stream_mut(id).is_none_or(|stream| stream.send.get_unsent_length() <= skip);
+        let is_drained = flows.get_unsent_length(id) <= skip;
         flows.charge_turn(now, class, length, if is_drained { 0 } else { max_turn });
     }
 }

@@ -109,6 +109,12 @@ struct PeerState {
     early_datagrams: Vec<(ApplicationHeader, Bytes)>,
     /// Stream bytes received since the last report.
     unreported_bytes: u64,
+    /// Whether those include a chunk that the peer repeats if its receipt is late.
+    has_unreported_priority_chunk: bool,
+    /// [`Report::interval_millis`](crate::message::Report::interval_millis) of this end's latest
+    /// report, and of the peer's.
+    announced_interval_millis: u8,
+    interval_millis: u8,
     /// When a missing packet of video or bulk that no report has listed counts as lost.
     loss_at: Option<Timestamp>,
     /// `None` makes a report due at once.

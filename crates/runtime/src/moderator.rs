@@ -33,10 +33,10 @@ pub const STREAM_BUDGET: Duration = Duration::from_micros(800);
 /// The least time between the iterations of a loaded worker.
 const CYCLE_LENGTH: Ramp =
     Ramp { utilization: 0.25..0.7, time: Duration::from_micros(150)..Duration::from_micros(1500) };
-/// The length of a burst of video or bulk, which queues ahead of voice on a full link. The maximum
-/// is three packets at 8 Mbit/s.
+/// The length of a burst of video or bulk, which queues ahead of voice on a full link. Pacers take at
+/// most 4 ms, which is three packets at 8 Mbit/s. The rest only makes writes and reports less frequent.
 const BATCH_TIME: Ramp =
-    Ramp { utilization: 0.4..0.7, time: Duration::ZERO..Duration::from_millis(4) };
+    Ramp { utilization: 0.4..0.9, time: Duration::ZERO..Duration::from_millis(8) };
 /// For this long after [`WakeupModerator::record_fast_stream`], the cycle has its least length.
 const FAST_STREAM_HOLD: Duration = Duration::from_millis(10);
 /// A worker is loaded if its next input arrives within this time after a cycle, on average.
@@ -212,7 +212,7 @@ mod tests {
     #[test]
     fn cycle_and_batch_time_grow_with_utilization() {
         for (work_micros, expected_cycle, expected_batch) in
-            [(20, 150..151, 0..1), (55, 1030..1070, 1900..2100), (90, 1500..1501, 4000..4001)]
+            [(20, 150..151, 0..1), (55, 1030..1070, 2300..2500), (95, 1500..1501, 8000..8001)]
         {
             let mut now = Timestamp::ZERO + Duration::from_secs(1);
             let mut moderator = WakeupModerator::new(now);

@@ -127,7 +127,7 @@ pub trait Edge: Gateway {
         false
     }
 
-    /// The received bytes that are next in order. Those that a driver consumes before the next
+    /// The received bytes that are next in order. Those that a driver consumes within a few calls of
     /// [`advance`](Gateway::advance) are never copied.
     fn peek_stream(&self, flow: FlowHandle) -> StreamView<'_>;
 

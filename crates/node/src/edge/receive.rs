@@ -1,5 +1,7 @@
 //! The receive stage of a worker: from segments to whole packets of a session.
 
+use std::collections::VecDeque;
+
 use nestgate_proxy::{Confirmation, FlowId, SegmentJoiner, is_direct_packet};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{Class, Timestamp};
@@ -7,13 +9,26 @@ use nestgate_wire::{Class, Timestamp};
 use super::SessionTable;
 use crate::{FlowHandle, StreamView};
 
+/// The bytes that the driver has not consumed are copied out of their packets after this many calls of
+/// `advance`, or when more streams than this wait for it. A busy driver needs a few iterations.
+const MAX_BORROW_ADVANCES: u64 = 16;
+const MAX_BORROWING_STREAMS: usize = 128;
+
 /// The incomplete packets of all sessions, and the complete ones that streams still refer to.
 #[derive(Default)]
 pub(super) struct ReceiveStage {
     /// By session index.
     joiners: Vec<SegmentJoiner>,
-    /// The streams that have become readable since the latest `advance`, with their sessions.
-    readable: Vec<(usize, FlowId)>,
+    /// The streams with bytes that the driver has yet to consume, oldest first.
+    readable: VecDeque<ReadableStream>,
+    advance_count: u64,
+}
+
+struct ReadableStream {
+    session: usize,
+    id: FlowId,
+    /// The `advance_count` at which its bytes are copied.
+    release_at: u64,
 }
 
 impl ReceiveStage {
@@ -24,7 +39,16 @@ impl ReceiveStage {
     }
 
     pub(super) fn record_readable(&mut self, index: usize, id: FlowId) {
-        self.readable.push((index, id));
+        let release_at = self.advance_count + MAX_BORROW_ADVANCES;
+        self.readable.push_back(ReadableStream { session: index, id, release_at });
+    }
+
+    /// Records that a stream holds no packet. The driver serves streams in about their order.
+    fn record_drained(&mut self, index: usize, id: FlowId) {
+        let mut oldest = self.readable.iter().take(MAX_BORROWING_STREAMS);
+        if let Some(position) = oldest.position(|it| (it.session, it.id) == (index, id)) {
+            self.readable.remove(position);
+        }
     }
 
     pub(super) fn remove_expired(&mut self, now: Timestamp) {
@@ -77,14 +101,22 @@ impl<State> SessionTable<State> {
         let session = &mut self.peers[index].session;
         let confirmation = session.flows.consume_stream(id, length);
         self.turn_timers.set_timer(index, session.get_turn_time());
+        if !session.flows.has_readable_bytes(id) {
+            self.receive_stage.record_drained(index, id);
+        }
         confirmation
     }
 
-    /// Copies the bytes that the driver has not taken out of their packets.
+    /// Copies the bytes that the driver has not taken in time out of their packets.
     pub(super) fn release_packets(&mut self) {
-        for (index, id) in self.receive_stage.readable.drain(..) {
-            if let Some(peer) = self.peers.get_mut(index) {
-                peer.session.flows.release_packets(id);
+        let ReceiveStage { readable, advance_count, .. } = &mut self.receive_stage;
+        *advance_count += 1;
+        let expired_count =
+            readable.iter().take_while(|it| it.release_at <= *advance_count).count();
+        let excess_count = readable.len().saturating_sub(MAX_BORROWING_STREAMS);
+        for stream in readable.drain(..expired_count.max(excess_count)) {
+            if let Some(peer) = self.peers.get_mut(stream.session) {
+                peer.session.flows.release_packets(stream.id);
             }
         }
     }

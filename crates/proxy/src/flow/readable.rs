@@ -1,11 +1,12 @@
 //! The bytes of a stream that are in order, and wait for the application's socket.
 //!
 //! They stay in their decrypted packets, so that the socket's `write` is their only copy. A slice
-//! keeps the memory of its whole packet, so the owner copies what the socket has not taken at once.
+//! keeps the memory of its whole packet, so the owner copies what the socket does not take soon.
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
+use smallvec::SmallVec;
 
 /// The most slices of a stream's readable bytes, which one `writev` takes.
 pub const MAX_STREAM_SLICES: usize = 16;
@@ -18,12 +19,12 @@ pub(crate) struct ReadableBytes {
     length: usize,
     copied: VecDeque<u8>,
     /// The slices of packets that follow `copied`.
-    borrowed: Vec<Bytes>,
+    borrowed: SmallVec<[Bytes; 1]>,
 }
 
 impl From<Vec<u8>> for ReadableBytes {
     fn from(bytes: Vec<u8>) -> Self {
-        Self { length: bytes.len(), copied: bytes.into(), borrowed: Vec::new() }
+        Self { length: bytes.len(), copied: bytes.into(), borrowed: SmallVec::new() }
     }
 }
 

@@ -70,6 +70,8 @@ struct Flow {
     stream: Stream,
     window: Window,
     unanswered: UnansweredWrites,
+    /// When its unsent bytes last began to wait in the [`Coalescer`].
+    deferred_at: Timestamp,
     created_at: Timestamp,
 }
 
@@ -88,6 +90,7 @@ impl Flow {
             stream: Stream::default(),
             window: Window::default(),
             unanswered: UnansweredWrites::default(),
+            deferred_at: Timestamp::ZERO,
             created_at: now,
         })
     }

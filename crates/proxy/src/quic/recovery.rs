@@ -136,8 +136,9 @@ pub(crate) struct ProbeTimer {
 
 impl ProbeTimer {
     /// Starts the timer after a packet with data. `loss` is the path's recent fraction of lost packets.
-    pub(crate) fn restart(&mut self, now: Timestamp, loss: f32) {
-        self.interval = if loss > 0.001 { LOSSY_PROBE_DELAY } else { PROBE_DELAY };
+    pub(crate) fn restart(&mut self, now: Timestamp, loss: f32, extra_report_delay: Duration) {
+        self.interval =
+            if loss > 0.001 { LOSSY_PROBE_DELAY } else { PROBE_DELAY + extra_report_delay };
         self.expires_at = now + self.interval;
     }
 

@@ -9,6 +9,8 @@ use std::time::Duration;
 use bytes::BytesMut;
 use nestgate_wire::{MAX_PATHS, Timestamp, prefetch_value};
 
+use super::packet_pool::{split_packet, take_buffer};
+
 /// The last byte of a segment. In a whole packet that byte is the subflow's generation, which
 /// never has this value.
 pub(crate) const SEGMENT_MARKER: u8 = 0xff;
@@ -59,7 +61,9 @@ impl SegmentJoiner {
     /// for [`Session::handle_packet`](crate::Session::handle_packet).
     pub fn insert(&mut self, now: Timestamp, path: usize, payload: &[u8]) -> Option<BytesMut> {
         let [ref data @ .., id, index, segment_count, SEGMENT_MARKER] = *payload else {
-            return Some(payload.into());
+            let mut buffer = take_buffer(payload.len());
+            buffer.extend_from_slice(payload);
+            return Some(split_packet(buffer));
         };
         if index >= segment_count || segment_count > MAX_SEGMENT_COUNT {
             return None;
@@ -75,7 +79,7 @@ impl SegmentJoiner {
             self.remove_stale_packets(now, key);
         }
         let packet = self.newest[path].take_if(|packet| packet.add_segment(now, index, data));
-        packet.map(|packet| packet.bytes)
+        packet.map(|packet| split_packet(packet.bytes))
     }
 
     /// Prefetches what the next segment from `path` reads.
@@ -112,7 +116,7 @@ impl SegmentJoiner {
 
 impl PartialPacket {
     fn new(key: PacketKey, data_length: usize) -> Self {
-        let bytes = BytesMut::with_capacity(usize::from(key.segment_count) * data_length);
+        let bytes = take_buffer(usize::from(key.segment_count) * data_length);
         Self { key, next_index: 0, expires_at: Timestamp::ZERO, bytes, early_segments: None }
     }
 

@@ -416,7 +416,8 @@ impl Subflow {
 
     /// Whether a report that leaves at `now` travels in a direct packet, so that it causes no ACK.
     pub(crate) fn is_report_direct(&self, now: Timestamp) -> bool {
-        now < self.datagram_sent_at + VOICE_TIMER_SLACK
+        // The second interval covers the jitter of a busy host.
+        now < self.datagram_sent_at + 2 * VOICE_TIMER_SLACK
             && self.direct.is_some()
             && !self.needs_loss_detection(now)
     }

@@ -32,26 +32,36 @@ pub(super) struct ChunkWriter<'a> {
     capacity: usize,
     /// Whether the chunks go into a DATAGRAM frame instead of the subflow's stream.
     is_datagram: bool,
+    /// In that frame, the index after the header, whose last byte is `is_drained`.
+    header_end: usize,
 }
 
 impl<'a> ChunkWriter<'a> {
     /// Starts a packet of `packet_size` bytes on a priority subflow.
     pub(super) fn for_stream(now: Timestamp, subflow: &'a mut Subflow, packet_size: usize) -> Self {
         let capacity = subflow.get_stream_capacity(packet_size);
-        Self { now, subflow, bytes: Vec::new(), capacity, is_datagram: false }
+        Self { now, subflow, bytes: Vec::new(), capacity, is_datagram: false, header_end: 0 }
     }
 
     /// Starts a DATAGRAM frame of at most `capacity` bytes on an elastic subflow.
     pub(super) fn for_datagram(now: Timestamp, subflow: &'a mut Subflow, capacity: usize) -> Self {
         let mut bytes = Vec::from(FRAME_BUFFER.take());
         bytes.resize(FRAME_OFFSET, 0);
-        encode_record(&DatagramHeader::Chunks { number: subflow.elastic.next_number }, &mut bytes);
+        let number = subflow.elastic.next_number;
+        encode_record(&DatagramHeader::Chunks { number, is_drained: false }, &mut bytes);
         subflow.elastic.next_number += 1;
-        Self { now, subflow, bytes, capacity: FRAME_OFFSET + capacity, is_datagram: true }
+        let (header_end, capacity) = (bytes.len(), FRAME_OFFSET + capacity);
+        Self { now, subflow, bytes, capacity, is_datagram: true, header_end }
     }
 
     pub(super) fn has_capacity(&self) -> bool {
         self.bytes.len() + 2 * MIN_CHUNK < self.capacity
+    }
+
+    /// Whether this packet is half full and would cut a chunk of `length` bytes that fits the next one.
+    pub(super) fn is_next_packet_better(&self, length: usize) -> bool {
+        let room = self.capacity - self.bytes.len();
+        2 * room < self.capacity && (room..self.capacity - FRAME_OFFSET).contains(&length)
     }
 
     /// Adds at most `max_length` bytes of `flow`, after its first `skip` unsent ones. Returns the
@@ -75,6 +85,7 @@ impl<'a> ChunkWriter<'a> {
         encode_chunk_header(flow, range.start, length, &mut self.bytes);
         send.copy_range(range.clone(), &mut self.bytes);
         let position = if self.is_datagram {
+            self.bytes[self.header_end - 1] = u8::from(send.get_unsent_length() == 0);
             self.subflow.elastic.next_number
         } else {
             self.subflow.get_written_length() + self.bytes.len() as u64

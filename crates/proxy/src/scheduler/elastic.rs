@@ -361,7 +361,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             bytes += sender.send_segments(path, packet, max_count, &mut self.emit);
         }
         subflow.elastic.unsent.take_if(|packet| packet.is_sent());
-        subflow.elastic.probe_timer.restart(self.now, sender.controller.signal.loss);
+        let loss = sender.controller.signal.loss;
+        subflow.elastic.probe_timer.restart(self.now, loss, self.extra_report_delay);
         bytes
     }
 

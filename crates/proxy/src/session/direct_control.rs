@@ -34,7 +34,7 @@ impl Session {
         while send.take_unsent(0, MAX_COPY_LENGTH as usize).is_some() {}
         subflow.send_report(now, encode_chunk_frame(FlowId::CONTROL, send, range.clone()).into());
         let rtt = Duration::from_secs_f32(self.get_signal(index.get_path()).get_rtt());
-        let overdue_at = now + rtt + ABANDONED_CHUNK_MARGIN;
+        let overdue_at = now + rtt + ABANDONED_CHUNK_MARGIN + self.get_extra_report_delay();
         self.copies.direct_control = Some(DirectControl { range, overdue_at });
     }
 

@@ -107,6 +107,7 @@ impl Session {
         match item {
             Incoming::Stream(StreamItem::Data(flow, offset, data)) => {
                 self.received_at = now;
+                self.peer.has_unreported_priority_chunk = true;
                 self.receive_priority_chunk(now, flow, offset, data)?;
             }
             Incoming::Stream(StreamItem::Instance(_)) => {}
@@ -125,9 +126,10 @@ impl Session {
                         self.handle_datagram(now, header, payload)
                     }
                     DatagramHeader::Chunk { flow, offset } => {
+                        self.peer.has_unreported_priority_chunk |= flow != FlowId::CONTROL;
                         self.receive_priority_chunk(now, flow, offset, payload)?
                     }
-                    DatagramHeader::Chunks { number } => {
+                    DatagramHeader::Chunks { number, is_drained } => {
                         self.record_chunk_packet(
                             now,
                             SubflowIndex::new(path, class),
@@ -135,7 +137,7 @@ impl Session {
                             number,
                         );
                         self.peer.unreported_bytes += frame.len() as u64;
-                        self.flows.receive_chunks(now, payload)?;
+                        self.flows.receive_chunks(now, payload, is_drained)?;
                     }
                     DatagramHeader::Retired { instance } => {
                         if instance == self.subflows.local_instance {

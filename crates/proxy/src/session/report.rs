@@ -33,12 +33,32 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(2);
 /// A lost packet of video or bulk causes a report, at most this often.
 const MIN_LOSS_REPORT_INTERVAL: Duration = Duration::from_millis(5);
 /// The longest batch time that a report can ask for. It bounds the delay that a peer adds to streams.
-const MAX_PEER_BATCH_TIME: Duration = Duration::from_millis(4);
+const MAX_PEER_BATCH_TIME: Duration = Duration::from_millis(8);
+/// Reports of video and bulk are this many batch times of either end apart, if that is longer.
+const BATCHES_PER_REPORT: u32 = 25;
 
 impl Session {
     /// The longest time between the reports of a peer that has open flows.
     pub fn get_report_interval(&self, now: Timestamp) -> Duration {
         if self.is_idle(now) { self.get_idle_report_interval() } else { OPEN_REPORT_INTERVAL }
+    }
+
+    /// How much later than usual the peer reports video, bulk and direct control messages.
+    pub(super) fn get_extra_report_delay(&self) -> Duration {
+        Duration::from_millis(self.peer.interval_millis.into())
+            .clamp(STREAM_REPORT_INTERVAL, BATCHES_PER_REPORT * MAX_PEER_BATCH_TIME)
+            - STREAM_REPORT_INTERVAL
+    }
+
+    /// The interval for a report that leaves now, in milliseconds.
+    fn select_stream_interval(&self, batch_time: Duration) -> u8 {
+        let is_lossy = self.hubs.reported_loss_percent >= MIN_REPORT_LOSS_PERCENT;
+        let batch_time = if self.peer.interval_millis == 0 || is_lossy {
+            Duration::ZERO
+        } else {
+            batch_time.min(MAX_PEER_BATCH_TIME).max(self.flows.coalescer.peer_batch_time)
+        };
+        (BATCHES_PER_REPORT * batch_time).max(STREAM_REPORT_INTERVAL).as_millis() as u8
     }
 
     fn get_idle_report_interval(&self) -> Duration {
@@ -68,6 +88,7 @@ impl Session {
             Arrival { at: now, path, queue_delay: self.get_signal(path).return_queue_delay };
         self.datagrams.peer_clock.record_sample(arrival, report.clock, report.clock_details);
         self.read_hub_fields(&report);
+        self.peer.interval_millis = report.interval_millis;
         self.flows.coalescer.peer_batch_time =
             Duration::from_micros(report.batch_micros.into()).min(MAX_PEER_BATCH_TIME);
         let signals = self.paths.each_ref().map(|path| &path.controller.signal);
@@ -142,7 +163,9 @@ impl Session {
             datagrams: self.peer.receipts.take_receipts(),
             batch_micros: batch_time.min(MAX_PEER_BATCH_TIME).as_micros() as u16,
             routed: Some(self.peer.routed_receipts.take_receipts()),
+            interval_millis: self.select_stream_interval(batch_time),
         };
+        self.peer.announced_interval_millis = report.interval_millis;
         let mut frame = Vec::with_capacity(128);
         encode_record(&DatagramHeader::Report(report), &mut frame);
         if let Some(subflow) = self.subflows.get_usable(index) {
@@ -150,6 +173,7 @@ impl Session {
         }
         self.peer.reported_at = Some(now);
         self.peer.unreported_bytes = 0;
+        self.peer.has_unreported_priority_chunk = false;
         self.peer.loss_at = self.peer.loss_at.and_then(|_| self.subflows.get_next_loss_time(now));
         self.get_report_time()
     }
@@ -164,8 +188,10 @@ impl Session {
             MIN_REPORT_INTERVAL
         } else if self.is_attachment_unconfirmed {
             ATTACH_INTERVAL
-        } else if self.peer.unreported_bytes > 0 || self.flows.has_unannounced_deliveries() {
+        } else if self.peer.has_unreported_priority_chunk {
             STREAM_REPORT_INTERVAL
+        } else if self.peer.unreported_bytes > 0 || self.flows.has_unannounced_deliveries() {
+            Duration::from_millis(self.peer.announced_interval_millis.into())
         } else if !(self.peer.receipts.is_empty() && self.peer.routed_receipts.is_empty()) {
             let is_lossy = self.hubs.reported_loss_percent >= MIN_REPORT_LOSS_PERCENT;
             if is_lossy { STREAM_REPORT_INTERVAL } else { DATAGRAM_REPORT_INTERVAL }

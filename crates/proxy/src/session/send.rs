@@ -15,6 +15,7 @@ use crate::scheduler::{Scheduler, send_due_bursts};
 pub fn release_spare_send_buffers() {
     crate::flow::send_buffer::release_spare_blocks();
     crate::quic::segmented_packet::release_spare_packets();
+    crate::quic::packet_pool::release_spare_buffers();
 }
 
 impl Session {
@@ -113,6 +114,7 @@ impl Session {
             now,
             lowest_priority: Priority::Urgent,
             batch_time: 0.0,
+            extra_report_delay: self.get_extra_report_delay(),
             routes: &self.adjusted_routes,
             paths: &mut self.paths,
             subflows: &mut self.subflows,

@@ -29,22 +29,24 @@ impl EventLoop {
             return Ok(());
         }
         let step_time = self.moderator.scale_budget(RECEIVE_BUDGET) / RECEIVE_STEP_COUNT;
+        // Received bytes reach their applications while they are cached, and before more are taken.
+        let mut has_socket_work = false;
         for _ in 0..RECEIVE_STEP_COUNT {
-            self.receive_packets(gateway, Priority::Elastic, step_time);
-            sink.handle_events(gateway, applications);
+            if !has_socket_work {
+                self.receive_packets(gateway, Priority::Elastic, step_time);
+                sink.handle_events(gateway, applications);
+                self.yield_to_urgent(gateway, applications, sink)?;
+            }
+            let (batch, moderator) = (&mut self.batch, &mut self.moderator);
+            applications.serve_sockets(gateway, Priority::Elastic, batch, moderator);
+            has_socket_work = applications.poll_timeout() <= get_time();
             let has_backlog = self.tunnels.is_readable(Priority::Elastic);
             self.yield_to_urgent(gateway, applications, sink)?;
-            if !has_backlog {
+            if !has_backlog && !has_socket_work {
                 break;
             }
         }
-        applications.serve_sockets(
-            gateway,
-            Priority::Elastic,
-            &mut self.batch,
-            &mut self.moderator,
-        );
-        self.yield_to_urgent(gateway, applications, sink)
+        Ok(())
     }
 
     /// Lets video and bulk collect into batches, if the worker is loaded and has no work left.

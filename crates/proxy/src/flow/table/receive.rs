@@ -20,7 +20,7 @@ use crate::flow_descriptor::FlowId;
 /// local application. A request or a response of a few packets thus never waits.
 const ONE_WAY_PACKET_COUNT: u8 = 32;
 /// A write costs as much as copying 100 kB, and loss makes packets short. So a busy receiver joins the
-/// parts of a one-way stream's chunk, up to this many bytes per second of its batch time: 32 kB at 4 ms
+/// parts of a one-way stream's chunk, up to this many bytes per second of its batch time: 64 kB at 8 ms
 /// (`journal/fast-path-uploads.md`).
 const COMBINED_BYTES_PER_S: f32 = 8e6;
 
@@ -71,16 +71,19 @@ impl Flow {
 }
 
 impl FlowTable {
-    /// Takes the chunks of one packet of video or bulk.
+    /// Takes the chunks of one packet of video or bulk. See [`DatagramHeader::Chunks`] for `is_drained`.
+    ///
+    /// [`DatagramHeader::Chunks`]: crate::message::DatagramHeader::Chunks
     pub(crate) fn receive_chunks(
         &mut self,
         now: Timestamp,
         mut chunks: Bytes,
+        is_drained: bool,
     ) -> Result<(), ProtocolError> {
         let is_large = chunks.len() > MAX_INNER_PACKET;
         while !chunks.is_empty() {
             let (id, offset, data) = split_chunk(&mut chunks)?;
-            self.add_chunk(now, id, offset, data, is_large && chunks.is_empty())?;
+            self.add_chunk(now, id, offset, data, is_large && !is_drained && chunks.is_empty())?;
         }
         Ok(())
     }
@@ -97,14 +100,14 @@ impl FlowTable {
         self.add_chunk(now, id, offset, data, false)
     }
 
-    /// A chunk that `ends_large_packet` was probably cut, and continues in the next packet.
+    /// A chunk that `is_cut` has ended a large packet, and probably continues in the next one.
     fn add_chunk(
         &mut self,
         now: Timestamp,
         id: FlowId,
         offset: u64,
         data: Bytes,
-        ends_large_packet: bool,
+        is_cut: bool,
     ) -> Result<(), ProtocolError> {
         if id == FlowId::CONTROL {
             self.control.receive(id, offset, data)?;
@@ -121,7 +124,7 @@ impl FlowTable {
         }
         let previous_count =
             if flow.is_awaiting_answer() { 0 } else { flow.stream.large_packet_count };
-        flow.stream.large_packet_count = previous_count.saturating_add(ends_large_packet.into());
+        flow.stream.large_packet_count = previous_count.saturating_add(is_cut.into());
         flow.unanswered = UnansweredWrites::default();
         let received_offset = flow.stream.get_received_offset();
         let new_count = flow.stream.receive(id, offset, data)?;
@@ -131,7 +134,7 @@ impl FlowTable {
         if flow.opening.is_none() {
             flow.stream.readable.release_packets();
         } else if flow.stream.get_received_offset() > received_offset {
-            let can_wait = ends_large_packet
+            let can_wait = is_cut
                 && previous_count >= ONE_WAY_PACKET_COUNT
                 && flow.stream.readable.get_length() < self.deferred_streams.combined_length
                 && flow.may_await_report();
@@ -149,6 +152,11 @@ impl FlowTable {
     pub fn peek_stream(&self, id: FlowId) -> Option<([&[u8]; MAX_STREAM_SLICES], bool)> {
         let stream = &self.flows.get(&id)?.stream;
         Some((stream.readable.get_slices(), stream.is_receive_finished()))
+    }
+
+    /// Whether a stream has bytes in order that the driver has not consumed.
+    pub fn has_readable_bytes(&self, id: FlowId) -> bool {
+        self.flows.get(&id).is_some_and(|flow| flow.stream.readable.get_length() > 0)
     }
 
     /// Copies the unconsumed bytes of a stream out of their packets.

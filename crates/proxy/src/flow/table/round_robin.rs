@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use nestgate_wire::{Class, Timestamp};
 
+use super::coalescing::MAX_DEFERRED_LENGTH;
 use super::{Flow, FlowTable};
 use crate::flow::send_buffer::takes_first_bytes;
 use crate::flow_descriptor::FlowId;
@@ -12,11 +13,18 @@ use crate::flow_descriptor::FlowId;
 /// The bytes of a video flow's turn. Frames then arrive whole instead of interleaved, which is earlier
 /// on average and takes the receiver one write each.
 const VIDEO_TURN_SIZE: usize = 16 << 10;
+/// The same toward a busy receiver, which then takes the frames of one release in one write.
+const BUSY_VIDEO_TURN_SIZE: usize = MAX_DEFERRED_LENGTH;
 
 impl FlowTable {
     /// The number of flows of `class` that have unsent bytes.
     pub(crate) fn get_scheduled_count(&self, class: Class) -> usize {
         self.schedules[class as usize].len()
+    }
+
+    /// The unsent bytes of a flow other than the control flow.
+    pub(crate) fn get_unsent_length(&self, id: FlowId) -> usize {
+        self.flows.get(&id).map_or(0, |flow| flow.stream.send.get_unsent_length())
     }
 
     /// Returns a flow of `class` with more than `skip` unsent bytes.
@@ -58,7 +66,9 @@ impl FlowTable {
     ) {
         if class == Class::Video {
             self.video_turn_bytes += length;
-            if self.video_turn_bytes < VIDEO_TURN_SIZE.min(max_turn) {
+            let is_peer_busy = !self.coalescer.peer_batch_time.is_zero();
+            let turn_size = if is_peer_busy { BUSY_VIDEO_TURN_SIZE } else { VIDEO_TURN_SIZE };
+            if self.video_turn_bytes < turn_size.min(max_turn) {
                 return;
             }
             self.video_turn_bytes = 0;

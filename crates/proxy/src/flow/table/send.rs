@@ -39,7 +39,7 @@ impl FlowTable {
         self.counters[flow.profile.class as usize].stream_bytes_accepted += length as u64;
         let id = self.release_opening(id);
         if let Some(flow) = self.flows.get_mut(&id)
-            && !self.coalescer.defer_write(id, flow, length)
+            && !self.coalescer.defer_write(self.advanced_at, id, flow, length)
         {
             schedule_flow(&mut self.schedules, id, flow);
         }

@@ -663,13 +663,21 @@ fn bytes_that_no_driver_reads_do_not_keep_their_packet() {
 
 /// Passes the connector a packet with chunks of `lengths`, and returns the bytes that its driver writes.
 fn receive_packet(table: &mut FlowTable, lengths: &[(FlowId, usize)]) -> Vec<(FlowId, usize)> {
+    receive_chunks(table, lengths, false)
+}
+
+fn receive_chunks(
+    table: &mut FlowTable,
+    lengths: &[(FlowId, usize)],
+    is_drained: bool,
+) -> Vec<(FlowId, usize)> {
     let mut packet = Vec::new();
     for &(id, length) in lengths {
         let offset = table.flows[&id].stream.get_received_offset();
         crate::chunk::encode_chunk_header(id, offset, length, &mut packet);
         packet.resize(packet.len() + length, 7);
     }
-    table.receive_chunks(table.advanced_at, packet.into()).unwrap();
+    table.receive_chunks(table.advanced_at, packet.into(), is_drained).unwrap();
     write_readable_streams(table)
 }
 
@@ -703,7 +711,9 @@ fn busy_receiver_joins_the_parts_of_a_one_way_chunk_until_the_next_report() {
     assert_eq!(receive_packet(table, &[(a, 2000), (b, 12_000)]), [(a, 16_000)]);
     assert_eq!(send_report(table, BATCH_TIME), [(b, 12_000)]);
 
-    // A long write, a short packet, an answer, a reset and an idle worker each end the wait.
+    // A drained sender, a long write, a short packet, an answer, a reset and an idle worker each end
+    // the wait.
+    assert_eq!(receive_chunks(table, &[(a, 14_000)], true), [(a, 14_000)]);
     assert_eq!(receive_packet(table, &[(a, 20_000)]), []);
     assert_eq!(receive_packet(table, &[(a, 20_000)]), [(a, 40_000)]);
     assert_eq!(receive_packet(table, &[(a, 1000)]), [(a, 1000)]);
@@ -715,4 +725,33 @@ fn busy_receiver_joins_the_parts_of_a_one_way_chunk_until_the_next_report() {
     assert_eq!(receive_packet(table, &[(b, 5000)]), []);
     table.handle_abort(pair.now, b, None);
     assert_eq!(write_readable_streams(table), [(b, 5000)]);
+}
+
+#[test]
+fn deferred_streams_keep_their_phases_unless_they_fit_one_packet() {
+    for (length, offset_millis, expected_millis) in
+        [(40_000, 100, [320, 420]), (10_000, 100, [320, 320]), (10_000, 200, [320, 520])]
+    {
+        let mut pair = Pair::new();
+        let ids = [(); 2].map(|()| consume_first_bytes(&mut pair, Class::Video).0);
+        let (table, start) = (&mut pair.tables[SHOP], pair.now);
+        for id in ids.repeat(33) {
+            table.write_stream(id, &[0; 2000]);
+            while table.flows.get_mut(&id).unwrap().stream.send.take_unsent(0, 1 << 20).is_some() {}
+        }
+        assert_eq!(table.find_sendable_flow(Class::Video, 0), None);
+        table.coalescer.peer_batch_time = Duration::from_millis(8);
+        let mut released_millis = [None; 2];
+        for millis in (0..600).step_by(10) {
+            table.advanced_at = start + Duration::from_millis(millis);
+            for (id, _) in ids.into_iter().zip([0, offset_millis]).filter(|it| it.1 == millis) {
+                table.write_stream(id, &vec![0; length]);
+            }
+            table.release_deferred(table.advanced_at);
+            for (id, time) in ids.iter().zip(&mut released_millis) {
+                *time = time.or(table.flows[id].stream.is_scheduled.then_some(millis));
+            }
+        }
+        assert_eq!(released_millis, expected_millis.map(Some), "{length} bytes");
+    }
 }
