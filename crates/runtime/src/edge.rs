@@ -91,7 +91,6 @@ pub(crate) struct EdgeSockets {
     first_fragments: FirstFragments,
     /// Present at a connector that has a TUN device.
     socket_lookup: Option<SocketLookup>,
-    is_connector: bool,
     liveness: LivenessDialer,
     /// Each forward, with the index of its socket. Only the worker that serves a UDP forward has one.
     forwards: Vec<(ForwardConfig, Option<usize>)>,
@@ -109,8 +108,9 @@ enum Ingress {
     Forward { destination: SocketAddr },
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct SocketOptions {
+    is_connector: bool,
     is_intercepting: bool,
     preserves_source: bool,
 }
@@ -118,6 +118,7 @@ struct SocketOptions {
 impl EdgeSockets {
     pub(crate) fn open(registry: &Registry, settings: EdgeSettings<'_>) -> anyhow::Result<Self> {
         let options = SocketOptions {
+            is_connector: settings.is_connector,
             is_intercepting: settings.intercept.is_some(),
             preserves_source: settings.intercept.is_some_and(|config| config.preserve_source),
         };
@@ -135,7 +136,6 @@ impl EdgeSockets {
             reassembler: Reassembler::new(),
             first_fragments: FirstFragments::default(),
             socket_lookup: None,
-            is_connector: settings.is_connector,
             liveness: LivenessDialer::new(settings.bind_address),
             forwards: settings.forwards.iter().map(|forward| (forward.clone(), None)).collect(),
             roster: settings.roster,
@@ -158,10 +158,10 @@ impl EdgeSockets {
             .inspect_err(|error| warn!(%error, "IPv6 traffic is not intercepted"));
         let name = format!("{TUN_NAME_PREFIX}{}", self.worker_index);
         // It makes TCP that goes on to another connector several times cheaper (journal/connector-pools.md).
-        let has_offload = self.is_connector && !self.tcp.has_routed_ports();
+        let has_offload = self.options.is_connector && !self.tcp.has_routed_ports();
         let tun = TunDevice::open(&self.registry, &name, has_offload);
         self.tun = Some(tun.with_context(|| format!("cannot create {name} with /dev/net/tun"))?);
-        if self.is_connector {
+        if self.options.is_connector {
             self.socket_lookup =
                 Some(SocketLookup::open().context("cannot open a sock_diag socket")?);
         }

@@ -88,6 +88,10 @@ pub trait Edge: Gateway {
         None
     }
 
+    /// Asks for a larger such buffer. [`Event::SocketBufferResized`] follows as far as the stream's
+    /// deliveries and the budget allow `size` bytes.
+    fn request_socket_buffer(&mut self, _flow: FlowHandle, _size: usize) {}
+
     /// For a stream that continues in another flow: whether its far application has reset. The caller
     /// then calls `abort_stream` for that flow, whose receiver's gateway decides how long to wait.
     fn forward_abort(&mut self, _flow: FlowHandle) -> bool {

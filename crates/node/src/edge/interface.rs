@@ -150,6 +150,12 @@ impl<Role: EdgeRole> Edge for Role {
         flows.get_socket_buffer_size(id)
     }
 
+    fn request_socket_buffer(&mut self, flow: FlowHandle, size: usize) {
+        if let Some((flows, id)) = self.get_sessions_mut().find_flow_mut(flow) {
+            flows.request_socket_buffer(id, size);
+        }
+    }
+
     fn check_pending_stream(&mut self, now: Timestamp, flow: FlowHandle) {
         if let Some((index, opening)) = self.get_sessions_mut().find_unreachable_opening(flow)
             && self.find_session(now, &FlowKey::from_opening(&opening)) != Ok(index)

@@ -36,7 +36,9 @@ pub struct ResourceBudget {
     exempt_memory: AtomicUsize,
     /// What buffers have taken since the measurement of `memory`.
     expected_memory: AtomicUsize,
-    /// What the sockets of sessions in an outage can take beyond `memory`.
+    /// What all sockets can take beyond `memory`.
+    socket_memory: AtomicUsize,
+    /// The part of `socket_memory` of the sessions in an outage.
     outage_socket_memory: AtomicUsize,
     /// The memory of the largest owner of each session that is large enough to lose flows.
     evictable_memories: Mutex<Vec<usize>>,
@@ -47,7 +49,9 @@ pub(crate) struct Projection {
     pub(crate) current: usize,
     /// If all sockets of the sessions in an outage filled.
     pub(crate) in_outage: usize,
-    /// The part of both that owners and shops hold beyond their shares.
+    /// If all sockets filled.
+    pub(crate) with_full_sockets: usize,
+    /// The part of each that owners and shops hold beyond their shares.
     pub(crate) excess: usize,
 }
 
@@ -75,6 +79,8 @@ pub(crate) struct Reservation {
     exempt_memory: usize,
     /// Its part of [`ResourceBudget::expected_memory`].
     expected_memory: usize,
+    /// Its part of [`ResourceBudget::socket_memory`].
+    socket_memory: usize,
     /// Its part of [`ResourceBudget::outage_socket_memory`].
     outage_socket_memory: usize,
     /// Its element of [`ResourceBudget::evictable_memories`].
@@ -92,6 +98,7 @@ impl ResourceBudget {
             elastic_memory: AtomicUsize::new(0),
             exempt_memory: AtomicUsize::new(0),
             expected_memory: AtomicUsize::new(0),
+            socket_memory: AtomicUsize::new(0),
             outage_socket_memory: AtomicUsize::new(0),
             evictable_memories: Mutex::default(),
         }
@@ -129,6 +136,7 @@ impl Reservation {
             elastic_memory: 0,
             exempt_memory: 0,
             expected_memory: 0,
+            socket_memory: 0,
             outage_socket_memory: 0,
             evictable_memory: None,
         }
@@ -164,8 +172,16 @@ impl Reservation {
         self.set_expected_memory(self.expected_memory + length);
     }
 
-    pub(crate) fn set_outage_socket_memory(&mut self, memory: usize) {
-        set_part(&self.budget.outage_socket_memory, &mut self.outage_socket_memory, memory);
+    /// Sets the bytes that the session's sockets can take beyond its usage.
+    pub(crate) fn set_socket_memory(&mut self, memory: usize, is_in_outage: bool) {
+        set_part(&self.budget.socket_memory, &mut self.socket_memory, memory);
+        let outage_memory = if is_in_outage { memory } else { 0 };
+        set_part(&self.budget.outage_socket_memory, &mut self.outage_socket_memory, outage_memory);
+    }
+
+    pub(crate) fn add_socket_memory(&mut self, length: usize) {
+        let memory = self.socket_memory + length;
+        set_part(&self.budget.socket_memory, &mut self.socket_memory, memory);
     }
 
     pub(crate) fn set_exempt_memory(&mut self, memory: usize) {
@@ -179,6 +195,7 @@ impl Reservation {
         Projection {
             current,
             in_outage: current + outage_socket_memory.load(Ordering::Relaxed),
+            with_full_sockets: current + self.budget.socket_memory.load(Ordering::Relaxed),
             excess: excess_memory.load(Ordering::Relaxed),
         }
     }
@@ -233,7 +250,7 @@ impl Drop for Reservation {
         self.set_elastic_memory(0);
         self.set_exempt_memory(0);
         self.set_expected_memory(0);
-        self.set_outage_socket_memory(0);
+        self.set_socket_memory(0, false);
         self.set_evictable_memory(None);
     }
 }

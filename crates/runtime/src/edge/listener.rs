@@ -175,7 +175,7 @@ fn open_sockets(
     let covered = take_covered_listeners(address)?;
     let socket = inherit_or_open(format!("TCP {address}"), || {
         let socket = options.create_listener(address, Type::STREAM, ingress)?;
-        configure_stream_socket(&socket)?;
+        configure_stream_socket(&socket, options.is_connector)?;
         set_option(&socket, libc::SOL_TCP, libc::TCP_SAVE_SYN, 1)?;
         socket.set_reuse_address(true)?;
         bind_beside_predecessor(&socket, address)?;
@@ -188,7 +188,7 @@ fn open_sockets(
     }
     for socket in &sockets {
         // An inherited listener has the options of its first process.
-        limit_window_scale(socket)?;
+        limit_window_scale(socket, options.is_connector)?;
         if let Ingress::Forward { .. } = ingress {
             crate::intercept::register_forward(socket)?;
         }

@@ -88,7 +88,7 @@ impl RawSockets {
 
     /// Opens only the sockets of [`report_packet`](Self::report_packet).
     pub(crate) fn open_for_errors() -> io::Result<Self> {
-        Self::open(SocketOptions { is_intercepting: false, preserves_source: false })
+        Self::open(SocketOptions::default())
     }
 
     /// Delivers an IP packet to the gateway's own transparent sockets, through the loopback device.

@@ -48,14 +48,14 @@ const MAX_SYN_ACKS: usize = 4096;
 const MAX_URGENT_OFFSETS: usize = 256;
 
 /// Sets the options of an application connection. Accepted sockets inherit their listener's.
-pub(super) fn configure_stream_socket(socket: &Socket) -> io::Result<()> {
+pub(super) fn configure_stream_socket(socket: &Socket, is_connector: bool) -> io::Result<()> {
     // Until a flow has ended cleanly, closing it, also by SIGKILL, must not look like its end.
     socket.set_linger(Some(Duration::ZERO))?;
     socket.set_tcp_nodelay(true)?;
     socket.set_out_of_band_inline(true)?;
     // The host's `tcp_keepalive_*` settings apply, so an idle device may sleep for two hours.
     socket.set_keepalive(true)?;
-    limit_window_scale(socket)?;
+    limit_window_scale(socket, is_connector)?;
     set_option(socket, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, SEND_BUFFER_SIZE)
         .or_else(|_| socket.set_send_buffer_size(SEND_BUFFER_SIZE as usize))
 }

@@ -198,7 +198,7 @@ impl TcpProxy {
         };
         let create_stream_socket = || -> io::Result<Socket> {
             let socket = create_socket(family, Type::STREAM, None, self.options.get_mark())?;
-            configure_stream_socket(&socket)?;
+            configure_stream_socket(&socket, self.options.is_connector)?;
             if dscp != 0 {
                 set_dscp(&socket, family, dscp)?;
             }

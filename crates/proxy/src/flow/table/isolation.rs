@@ -229,11 +229,7 @@ impl FlowTable {
             }
         }
         self.reservation.set_expected_memory(0);
-        self.reservation.set_outage_socket_memory(if self.is_peer_unreachable {
-            uncounted_memory
-        } else {
-            0
-        });
+        self.reservation.set_socket_memory(uncounted_memory, self.is_peer_unreachable);
         let is_in_outage = now < self.outage_until;
         self.reservation.set_exempt_memory(if is_in_outage {
             session_usage.memory

@@ -581,6 +581,25 @@ fn socket_buffer_grows_with_a_burst_only_while_memory_is_ample() {
 }
 
 #[test]
+fn requested_socket_buffers_need_deliveries_and_fit_half_of_the_memory_limit() {
+    const SIZE: usize = 256 << 10;
+    let mut table = FlowTable::new(Side::Connector);
+    table.set_budget(create_budget(1000, 64 << 20));
+    let ids = Vec::from_iter((0..200).map(|_| open_stream(&mut table, 1, Class::Bulk).unwrap()));
+    for (delivered_length, expected_counts) in [(1000, 0..1), (100_000, 100..128)] {
+        for &id in &ids {
+            table.request_socket_buffer(id, SIZE);
+            let window = &mut table.flows.get_mut(&id).unwrap().window;
+            window.record_delivery(Timestamp::ZERO, delivered_length);
+            table.apply_window(Timestamp::ZERO, id);
+        }
+        let count =
+            ids.iter().filter(|&&id| table.get_socket_buffer_size(id) == Some(SIZE)).count();
+        assert!(expected_counts.contains(&count), "{count} after {delivered_length} bytes");
+    }
+}
+
+#[test]
 fn idle_streams_of_an_earlier_release_are_neither_evicted_nor_in_the_way() {
     for (memory, admits_stream) in [(64 << 20, true), (16 << 20, false)] {
         let mut table = FlowTable::new(Side::Connector);

@@ -23,7 +23,7 @@ pub(super) const MIN_SOCKET_BUFFER: usize = INITIAL_SOCKET_BUFFER / 2;
 /// That buffer after a write of `MIN_BURST` bytes: the default of Linux.
 pub const BURST_SOCKET_BUFFER: usize = 128 << 10;
 const MIN_BURST: usize = 4 << 10;
-/// The largest such buffer: 2 Gbit/s at 2 ms of LAN round-trip time, and the kernel's overhead.
+/// The largest such buffer without a request: 2 Gbit/s at 2 ms of LAN round-trip time, and the kernel's overhead.
 const MAX_SOCKET_BUFFER: usize = 1 << 20;
 /// The window of a new stream. It exceeds the bytes after which a receiver reports at once.
 pub(super) const INITIAL_WINDOW: usize = 320 << 10;
@@ -60,6 +60,9 @@ pub(super) struct Window {
     /// When the application was told that there is no write capacity.
     blocked_at: Option<Timestamp>,
     socket_buffer_size: usize,
+    /// See [`FlowTable::request_socket_buffer`].
+    #[serde(skip)]
+    requested_buffer_size: usize,
     /// The bytes that the application may write beyond the window. See `stalled_writers`.
     #[serde(skip)]
     pub(super) credit: usize,
@@ -80,6 +83,7 @@ impl Default for Window {
             delivered_at: Timestamp::ZERO,
             blocked_at: None,
             socket_buffer_size: INITIAL_SOCKET_BUFFER,
+            requested_buffer_size: 0,
             credit: 0,
             peer_recent_bytes: 0.0,
             peer_delivered_at: Timestamp::ZERO,
@@ -161,6 +165,13 @@ impl Window {
         let earned = compute_earned_window(self.recent_bytes, Duration::ZERO, Scarcity::Ample);
         1 << (earned.min(self.limit) / 8).clamp(MIN_SOCKET_BUFFER, MAX_SOCKET_BUFFER).ilog2()
     }
+
+    /// The part of the requested socket buffer that its deliveries earn, so that a stalled reader's
+    /// stays small. A sender in slow start needs a multiple of all that it has sent.
+    fn get_earned_socket_buffer(&self) -> usize {
+        let earned = compute_earned_window(self.recent_bytes, Duration::ZERO, Scarcity::Ample);
+        self.requested_buffer_size.min((2 * earned).next_power_of_two()).min(self.limit / 2)
+    }
 }
 
 /// Lets `sum`, which was current at `time`, decay until `now`, and adds `length`.
@@ -204,11 +215,29 @@ impl FlowTable {
     /// Tells the driver what follows from a change of a stream's window.
     pub(super) fn apply_window(&mut self, now: Timestamp, id: FlowId) {
         let Some(flow) = self.flows.get(&id) else { return };
-        let size = flow.window.get_needed_socket_buffer();
-        if size > flow.window.socket_buffer_size {
+        let (mut size, earned_size, previous_size) = (
+            flow.window.get_needed_socket_buffer(),
+            flow.window.get_earned_socket_buffer(),
+            flow.window.socket_buffer_size,
+        );
+        if earned_size > size.max(previous_size)
+            && self.reservation.get_projection().with_full_sockets + earned_size
+                <= self.reservation.budget.get_limit().memory / 2
+        {
+            size = earned_size;
+        }
+        if size > previous_size {
             self.enlarge_socket_buffer(id, size);
         }
         self.wake_writer(now, id);
+    }
+
+    /// Asks for a socket buffer of `size` bytes. The stream gets it with its deliveries, while the
+    /// gateway would stay within half of its memory limit if all sockets filled.
+    pub fn request_socket_buffer(&mut self, id: FlowId, size: usize) {
+        if let Some(flow) = self.flows.get_mut(&id) {
+            flow.window.requested_buffer_size = size;
+        }
     }
 
     /// Sizes the socket buffer of a stream that has just been admitted.
@@ -237,7 +266,8 @@ impl FlowTable {
 
     fn enlarge_socket_buffer(&mut self, id: FlowId, size: usize) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        flow.window.socket_buffer_size = size;
+        let previous_size = std::mem::replace(&mut flow.window.socket_buffer_size, size);
+        self.reservation.add_socket_memory(size - previous_size);
         self.events.push_back(SessionEvent::SocketBufferResized(id, size));
     }
 

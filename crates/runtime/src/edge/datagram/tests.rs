@@ -19,7 +19,7 @@ fn create_connector() -> Connector {
 
 #[test]
 fn overtaken_datagram_is_not_passed_to_another_shop() {
-    let options = SocketOptions { is_intercepting: false, preserves_source: false };
+    let options = SocketOptions::default();
     let (poll, mut edge) = (mio::Poll::new().unwrap(), create_connector());
     let raw = RawSockets::open(options).unwrap();
     let mut datagrams = Datagrams::new(poll.registry(), options).unwrap();

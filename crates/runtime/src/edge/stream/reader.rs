@@ -6,13 +6,15 @@ use std::time::Duration;
 use nestgate_node::Edge;
 use nestgate_wire::{Class, Timestamp};
 
+use super::receive_buffer::Read;
 use super::{State, Stream, TURN_SIZE};
 use crate::moderator::WakeupModerator;
 use crate::socket::{get_unread_length, is_at_urgent_mark};
 
 /// A loaded worker reads a slow one-way stream at this interval, so that its bytes cross the hub in
-/// larger batches. Bulk waits twice as long as the other classes.
+/// larger batches, or after `BATCHES_PER_READ` batch times if that is longer. Bulk waits twice as long.
 const SLOW_READ_INTERVAL: Duration = Duration::from_millis(40);
+const BATCHES_PER_READ: u32 = 10;
 /// A stream is slow below this many bytes per second (4 Mbit/s), averaged over `RATE_AVERAGE_TIME`.
 const MAX_SLOW_RATE: f32 = 500_000.0;
 const RATE_AVERAGE_TIME: Duration = Duration::from_millis(200);
@@ -60,9 +62,9 @@ impl ReadTimer {
             && length >= MIN_SLOW_READ
     }
 
-    fn postpone(&mut self, now: Timestamp, class: Option<Class>) {
+    fn postpone(&mut self, now: Timestamp, class: Option<Class>, batch_time: Duration) {
         let factor = if class == Some(Class::Bulk) { 2 } else { 1 };
-        self.read_at = now + factor * SLOW_READ_INTERVAL;
+        self.read_at = now + factor * SLOW_READ_INTERVAL.max(BATCHES_PER_READ * batch_time);
     }
 }
 
@@ -128,17 +130,27 @@ impl Stream {
                 }
             }
         }
+        // In overload, iterations are too long for `is_loaded`.
+        let batch_time = moderator.get_batch_time();
+        let is_loaded = moderator.is_loaded() || !batch_time.is_zero();
+        if read_length > 0 {
+            let read = Read { length: read_length, has_backlog: self.is_readable };
+            let buffer = &mut self.receive_buffer;
+            if let Some(size) = buffer.record_read(&self.socket, now, read, is_loaded) {
+                edge.request_socket_buffer(self.flow, size);
+            }
+        }
         if read_length >= TURN_SIZE {
             moderator.record_fast_stream();
         }
         if read_length > 0
             && self.read_timer.record_read(now, read_length)
             && !self.is_readable
-            && moderator.is_loaded()
+            && is_loaded
             && !self.receive_buffer.is_window_limited(read_length)
             && edge.is_stream_one_way(self.flow)
         {
-            self.read_timer.postpone(now, self.class);
+            self.read_timer.postpone(now, self.class, batch_time);
         }
         read_length >= TURN_SIZE && self.is_readable
     }

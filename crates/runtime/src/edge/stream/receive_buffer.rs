@@ -5,29 +5,41 @@
 //! segments take many times their length in memory (`journal/bug-small-writes-back-off.md`).
 
 use std::io;
+use std::time::Duration;
 
 use nestgate_node::{BURST_SOCKET_BUFFER, INITIAL_SOCKET_BUFFER};
+use nestgate_wire::Timestamp;
 use socket2::Socket;
 use tracing::debug;
 
-use crate::socket::{get_unread_length, set_option};
+use crate::socket::{get_tcp_info, get_unread_length, set_option};
 
-/// The largest window, which gives the window scale 4. Linux rounds the remaining window up to the
-/// scale's unit in each ACK, so a window never closes on a sender that writes less than that unit.
-const MAX_WINDOW: i32 = 0xffff << 4;
+/// The window scale of a shop and of a connector, whose applications can be in another region. Linux
+/// rounds the remaining window up to the scale's unit in each ACK, so a window never closes on a
+/// sender that writes less than that unit.
+const WINDOW_SCALES: [u8; 2] = [4, 6];
+/// The buffer that a loaded worker requests for a stream with a backlog. Each opening of its window
+/// costs about six packets, and Linux limits a sender's packets to half of the window
+/// (`journal/socket-windows.md`).
+const BACKLOG_BUFFER: usize = 256 << 10;
+/// A sender with at least this round-trip time gets a buffer of `ROUND_GAIN` times the bytes of its
+/// latest round trip. Slow start can triple them in the next one.
+const MIN_DISTANT_RTT: Duration = Duration::from_millis(2);
+const ROUND_GAIN: usize = 4;
 /// The window that is offered in [`State::Compacting`].
 const COMPACTING_WINDOW: i32 = 2048;
 /// The bit of `SO_BUF_LOCK` for the send buffer.
 const SOCK_SNDBUF_LOCK: i32 = 1;
 
 /// Selects the window scale, and the first window. Call it before the handshake.
-pub(in crate::edge) fn limit_window_scale(socket: &Socket) -> io::Result<()> {
+pub(in crate::edge) fn limit_window_scale(socket: &Socket, is_connector: bool) -> io::Result<()> {
     // A locked buffer would select the scale too.
     if unlock_buffer(socket) {
         lock_buffer(socket, compute_max_length(INITIAL_SOCKET_BUFFER));
         unlock_buffer(socket);
     }
-    set_option(socket, libc::SOL_TCP, libc::TCP_WINDOW_CLAMP, MAX_WINDOW)
+    let max_window = 0xffff << WINDOW_SCALES[usize::from(is_connector)];
+    set_option(socket, libc::SOL_TCP, libc::TCP_WINDOW_CLAMP, max_window)
 }
 
 /// Between reads the buffer is unlocked: the kernel then enlarges it instead of dropping a segment,
@@ -37,6 +49,20 @@ pub(super) struct ReceiveBuffer {
     /// The bytes of kernel memory that it may take; 0 until [`resize`](Self::resize).
     size: usize,
     state: State,
+    requested_size: usize,
+    /// The sender's round-trip time, once it has sent enough for that to matter.
+    rtt: Option<Duration>,
+    /// The bytes read in the round trip that lasts until `round_end`.
+    round_length: usize,
+    round_end: Timestamp,
+}
+
+/// What one turn has read.
+#[derive(Clone, Copy)]
+pub(super) struct Read {
+    pub(super) length: usize,
+    /// Whether the flow could not take all bytes.
+    pub(super) has_backlog: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -92,6 +118,42 @@ impl ReceiveBuffer {
             self.state = State::Full;
             unlock_buffer(socket);
         }
+    }
+
+    /// Returns the size to request after `read`, if that exceeds all earlier ones.
+    pub(super) fn record_read(
+        &mut self,
+        socket: &Socket,
+        now: Timestamp,
+        read: Read,
+        is_worker_loaded: bool,
+    ) -> Option<usize> {
+        let size_for_load = match read {
+            _ if !is_worker_loaded => 0,
+            Read { has_backlog: true, .. } => BACKLOG_BUFFER,
+            Read { length, .. } => {
+                (ROUND_GAIN * length + 1).next_power_of_two().min(BACKLOG_BUFFER)
+            }
+        };
+        let size = size_for_load.max(self.record_round(socket, now, read.length));
+        (size > self.requested_size.max(self.size)).then(|| {
+            self.requested_size = size;
+            size
+        })
+    }
+
+    /// Adds `length` bytes to the present round trip, and returns the size that a distant sender needs.
+    fn record_round(&mut self, socket: &Socket, now: Timestamp, length: usize) -> usize {
+        if let Some(rtt) = self.rtt.filter(|_| now >= self.round_end) {
+            (self.round_length, self.round_end) = (0, now + rtt);
+        }
+        self.round_length += length;
+        if self.rtt.is_none() && ROUND_GAIN * self.round_length > BURST_SOCKET_BUFFER {
+            let rtt = Duration::from_micros(get_tcp_info(socket).tcpi_min_rtt.into());
+            (self.rtt, self.round_end) = (Some(rtt), now + rtt);
+        }
+        let is_distant = self.rtt >= Some(MIN_DISTANT_RTT);
+        if is_distant { (ROUND_GAIN * self.round_length).next_power_of_two() } else { 0 }
     }
 
     /// Whether a read of `length` bytes suggests that the window has limited the sender.
