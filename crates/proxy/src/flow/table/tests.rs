@@ -586,6 +586,7 @@ fn requested_socket_buffers_need_deliveries_and_fit_half_of_the_memory_limit() {
     let mut table = FlowTable::new(Side::Connector);
     table.set_budget(create_budget(1000, 64 << 20));
     let ids = Vec::from_iter((0..200).map(|_| open_stream(&mut table, 1, Class::Bulk).unwrap()));
+    table.run_maintenance(Timestamp::ZERO);
     for (delivered_length, expected_counts) in [(1000, 0..1), (100_000, 100..128)] {
         for &id in &ids {
             table.request_socket_buffer(id, SIZE);
