@@ -36,6 +36,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [jitter-and-loss](jitter-and-loss.md) | load under jitter and random loss | yes: [controller-state-machine](controller-state-machine.md) |
 | [thin-senders](thin-senders.md) | fairness at low rates | yes: [controller-state-machine](controller-state-machine.md) |
 | [routed-queues](routed-queues.md) | marks and drops for routed IP | |
+| [routed-fast-path](routed-fast-path.md) | TUN offloads, batches and taps | |
 | [uncoupled-control](uncoupled-control.md) | reproducing the failures of nested tunnels | |
 
 ## Paths, calls and failover

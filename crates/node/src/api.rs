@@ -240,6 +240,8 @@ pub enum Event {
     IpPacket {
         /// The IP packet.
         packet: Bytes,
+        /// If not 0, it is a GSO packet with segments of this size. See [`SegmentLayout`](crate::SegmentLayout).
+        segment_size: u16,
         /// Whether a local application has opened its flow.
         is_reply: bool,
     },
@@ -339,6 +341,8 @@ pub struct PoolPacket<'a> {
     pub hop: PoolHop,
     /// What the driver has of its flow.
     pub presence: crate::FlowPresence,
+    /// A GSO packet is neither passed nor held. Unless it is local, the driver offers its segments.
+    pub is_gso: bool,
 }
 
 /// The progress of a packet's search for the connector that owns its flow.

@@ -43,6 +43,7 @@ pub use hub::acceptor::initiation_queue::get_source_prefix;
 pub use message::DiagnosticMessage;
 pub use nestgate_cluster::compute_rank;
 pub use nestgate_flow::{PacketHeaders, PacketKind};
+pub use nestgate_proxy::{MAX_GSO_SEGMENTS, SegmentLayout, complete_checksum};
 pub use open_retry::OpenRetry;
 pub use settings::*;
 pub use shop::Shop;

@@ -43,8 +43,14 @@ pub enum SessionEvent {
     Datagram(ReceivedDatagram),
     /// A datagram of this end expired or was lost.
     Undelivered(UndeliveredDatagram),
-    /// A routed IP packet has arrived. Its contents are not checked.
-    Routed(Bytes),
+    /// A routed IP packet has arrived. Its contents are not checked. With a `segment_size` other than
+    /// 0, it is a GSO packet with a valid [layout](crate::SegmentLayout).
+    Routed {
+        /// The IP packet.
+        packet: Bytes,
+        /// The payload of each of its segments.
+        segment_size: u16,
+    },
     /// The peer says who has opened a routed flow.
     RoutedOpened(RoutedOpening),
     /// A routed IP packet of this end was dropped from its queue, or has no receipt.

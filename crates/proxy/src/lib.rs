@@ -36,6 +36,6 @@ pub use quic::direct::is_direct_packet;
 pub use quic::segment::SegmentJoiner;
 pub use quic::subflow::{LONG_RTT, is_handshake_start};
 pub use quic::tls::Credentials;
-pub use routed::{ROUTED_MTU, RoutedQueue};
+pub use routed::{MAX_GSO_SEGMENTS, ROUTED_MTU, RoutedQueue, SegmentLayout, complete_checksum};
 pub use session::{DirectInput, Session, SessionState, release_spare_send_buffers};
 pub use side::Side;

@@ -89,6 +89,8 @@ pub(crate) enum DatagramHeader {
         path: u8,
         duration_ms: u16,
     },
+    /// Routed IP packets follow, each with [its header](crate::routed::batch).
+    RoutedBatch,
 }
 
 /// A probe that crosses one hub to the connector, and back.
@@ -125,8 +127,8 @@ pub(crate) struct Report {
     pub(crate) attachment: Option<Attachment>,
     /// Whether the sender waits for a report: one that confirms the attachment, or has receipts.
     pub(crate) needs_answer: bool,
-    /// Ignored. Fields are encoded by position.
-    pub(crate) reserved: bool,
+    /// Whether the sender reads [`DatagramHeader::RoutedBatch`]. Release 0.2.1 does not.
+    pub(crate) accepts_batches: bool,
     /// The bytes of flow 0 received in order.
     pub(crate) control_offset: u64,
     /// One entry for each usable subflow.

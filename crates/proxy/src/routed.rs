@@ -3,7 +3,12 @@
 //! The controller decides how much routed traffic may leave in all. These queues tell each flow's
 //! own endpoints, by marks or drops, how fast that flow may be.
 
+pub(crate) mod batch;
 mod confirmation;
+mod offload;
+#[cfg(test)]
+mod offload_tests;
+mod queued_packet;
 mod sparse;
 
 use std::collections::VecDeque;
@@ -13,6 +18,8 @@ use nestgate_wire::{SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::confirmation::UnconfirmedPackets;
+pub use self::offload::{MAX_GSO_SEGMENTS, SegmentLayout, complete_checksum};
+use self::queued_packet::QueuedPacket;
 use self::sparse::SparsePackets;
 
 /// The largest routed IP packet. It fits one QUIC DATAGRAM frame on a 1,500-byte path.
@@ -31,6 +38,8 @@ const MAX_BYTES: usize = 4 << 20;
 const BUCKET_COUNT: u64 = 1024;
 /// A flow that has since queued more than this has no sparse packets: they only began its burst.
 const MAX_SPARSE_BYTES: usize = 2 * ROUTED_MTU;
+/// The most bytes that one overflow drops.
+const MAX_DROP_BYTES: usize = 64 * ROUTED_MTU;
 /// A flow can exceed its turn by the fragments of one largest datagram.
 const MIN_DEFICIT: isize = -(1 << 17);
 
@@ -59,7 +68,7 @@ pub struct RoutedQueue {
 
 #[derive(Default)]
 struct FlowQueue {
-    packets: VecDeque<(Timestamp, Vec<u8>)>,
+    packets: VecDeque<QueuedPacket>,
     byte_count: usize,
     deficit: isize,
     is_active: bool,
@@ -70,6 +79,40 @@ struct FlowQueue {
     /// The identification in the latest first fragment, and whether that fragment was sent.
     datagram_identification: Option<u32>,
     is_datagram_sent: bool,
+}
+
+/// What may leave a queue next.
+#[derive(Clone, Copy)]
+pub(crate) struct PopLimits {
+    /// The path's, which bounds how fast endpoints can react.
+    pub(crate) rtt: Duration,
+    /// The longest GSO packet. With 0, only ordinary packets leave.
+    pub(crate) max_length: usize,
+    /// The bytes of a flow's turn.
+    pub(crate) quantum: usize,
+}
+
+impl PopLimits {
+    pub(crate) fn for_single_packet(rtt: Duration) -> Self {
+        Self { rtt, max_length: 0, quantum: ROUTED_MTU }
+    }
+}
+
+/// A packet that has left a queue.
+pub(crate) struct PoppedPacket {
+    pub(crate) segment_size: u16,
+    sojourn: Duration,
+}
+
+/// What a queue does with its next packet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Send,
+    Mark,
+    /// Drops one segment, as a congestion signal.
+    Drop,
+    /// Drops all segments.
+    Expire,
 }
 
 struct Fragment {
@@ -85,16 +128,27 @@ impl RoutedQueue {
 
     /// Queues a valid IP packet of the flow with `flow_hash`. Returns the packets that this drops.
     pub fn push(&mut self, now: Timestamp, flow_hash: u64, packet: &[u8]) -> Vec<Vec<u8>> {
+        self.push_segments(now, flow_hash, packet, None)
+    }
+
+    /// Like [`push`](Self::push). With a `layout`, `packet` is a GSO packet.
+    pub(crate) fn push_segments(
+        &mut self,
+        now: Timestamp,
+        flow_hash: u64,
+        packet: &[u8],
+        layout: Option<SegmentLayout>,
+    ) -> Vec<Vec<u8>> {
         let bucket = flow_hash % BUCKET_COUNT;
         let flow = self.flows.entry(bucket).or_default();
-        flow.packets.push_back((now, packet.to_vec()));
+        flow.packets.push_back(QueuedPacket::new(now, packet, layout));
         flow.byte_count += packet.len();
         self.byte_count += packet.len();
         if !std::mem::replace(&mut flow.is_active, true) {
             flow.deficit = ROUTED_MTU as isize;
             self.new_flows.push_back(bucket);
         }
-        if !flow.has_standing_queue() {
+        if flow.byte_count <= ROUTED_MTU {
             self.sparse.push_entry(now, bucket);
         }
         self.record_continuation(bucket);
@@ -102,6 +156,7 @@ impl RoutedQueue {
     }
 
     /// Removes the packets for which `is_selected` holds, given the time at which they were queued.
+    /// Returns them as ordinary packets.
     pub fn extract_packets(
         &mut self,
         mut is_selected: impl FnMut(Timestamp, &[u8]) -> bool,
@@ -109,15 +164,15 @@ impl RoutedQueue {
         let mut extracted = Vec::new();
         for bucket in self.new_flows.iter().chain(&self.old_flows) {
             let Some(flow) = self.flows.get_mut(bucket) else { continue };
-            flow.packets.retain_mut(|(queued_at, packet)| {
-                if !is_selected(*queued_at, packet) {
-                    return true;
+            for packet in std::mem::take(&mut flow.packets) {
+                if is_selected(packet.queued_at, &packet.bytes) {
+                    flow.byte_count -= packet.get_length();
+                    self.byte_count -= packet.get_length();
+                    packet.split_into(&mut extracted);
+                } else {
+                    flow.packets.push_back(packet);
                 }
-                flow.byte_count -= packet.len();
-                self.byte_count -= packet.len();
-                extracted.push(std::mem::take(packet));
-                false
-            });
+            }
         }
         extracted
     }
@@ -136,7 +191,7 @@ impl RoutedQueue {
         }
         let is_expired = |queued_at| now - queued_at > MAX_SOJOURN;
         let has_expired =
-            |flow: &FlowQueue| flow.packets.front().is_some_and(|it| is_expired(it.0));
+            |flow: &FlowQueue| flow.packets.front().is_some_and(|it| is_expired(it.queued_at));
         if now >= self.stalled_until || !self.flows.values().any(has_expired) {
             return Vec::new();
         }
@@ -144,7 +199,7 @@ impl RoutedQueue {
     }
 
     pub(crate) fn iter_packets(&self) -> impl Iterator<Item = &[u8]> {
-        self.flows.values().flat_map(|flow| flow.packets.iter().map(|(_, packet)| &packet[..]))
+        self.flows.values().flat_map(|flow| flow.packets.iter().map(|packet| &packet.bytes[..]))
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
@@ -164,10 +219,16 @@ impl RoutedQueue {
             return Vec::new();
         };
         // Dropping many at once keeps the search rare, as in RFC 8290, section 4.1.
-        let count = longest.packets.len().div_ceil(2).min(64);
-        let dropped = Vec::from_iter((0..count).filter_map(|_| Some(longest.pop_packet()?.1)));
-        self.byte_count -= dropped.iter().map(Vec::len).sum::<usize>();
-        self.drop_count += count as u64;
+        let remaining_bytes = longest.byte_count - (longest.byte_count / 2).min(MAX_DROP_BYTES);
+        let mut dropped = Vec::new();
+        while longest.byte_count > remaining_bytes
+            && let Some(packet) = longest.packets.pop_front()
+        {
+            longest.byte_count -= packet.get_length();
+            self.byte_count -= packet.get_length();
+            self.drop_count += packet.count_segments() as u64;
+            dropped.push(packet.bytes);
+        }
         dropped
     }
 
@@ -185,7 +246,9 @@ impl RoutedQueue {
     ) -> Option<Vec<u8>> {
         let (bucket, _) = self.find_sparse_flow()?;
         self.sparse.pop_entry();
-        self.pop_from_flow(now, rtt, bucket, dropped).map(|(packet, _)| packet)
+        let mut packet = Vec::new();
+        let limits = PopLimits::for_single_packet(rtt);
+        self.pop_from_flow(now, limits, bucket, &mut packet, dropped).map(|_| packet)
     }
 
     /// Records the bytes on the wire of a packet from [`pop_sparse`](Self::pop_sparse).
@@ -197,7 +260,7 @@ impl RoutedQueue {
         self.sparse.find_next_entry(|bucket, queued_at| {
             let flow = self.flows.get(&bucket).filter(|flow| flow.byte_count <= MAX_SPARSE_BYTES);
             let oldest = flow.and_then(|flow| flow.packets.front());
-            oldest.is_some_and(|oldest| oldest.0 <= queued_at)
+            oldest.is_some_and(|oldest| oldest.queued_at <= queued_at)
         })
     }
 
@@ -207,40 +270,49 @@ impl RoutedQueue {
         now: Timestamp,
         rtt: Duration,
     ) -> Option<(Vec<u8>, Duration)> {
-        self.pop(now, rtt, &mut Vec::new())
+        let mut packet = Vec::new();
+        let popped =
+            self.pop(now, PopLimits::for_single_packet(rtt), &mut packet, &mut Vec::new())?;
+        Some((packet, popped.sojourn))
     }
 
-    /// The next packet, and the time that it has waited. Those before it are added to `dropped`.
-    /// `rtt` is the path's, which bounds how fast endpoints can react.
+    /// Appends the next packet to `output`. Those before it are added to `dropped`.
     pub(crate) fn pop(
         &mut self,
         now: Timestamp,
-        rtt: Duration,
+        limits: PopLimits,
+        output: &mut Vec<u8>,
         dropped: &mut Vec<Vec<u8>>,
-    ) -> Option<(Vec<u8>, Duration)> {
+    ) -> Option<PoppedPacket> {
+        let start = output.len();
         loop {
-            if let Some(bucket) = self.continued_flows.pop_front() {
-                if self.flows.get(&bucket).is_some_and(FlowQueue::continues_datagram)
-                    && let Some(next) = self.pop_from_flow(now, rtt, bucket, dropped)
-                {
-                    self.flows.entry(bucket).or_default().deficit -= next.0.len() as isize;
-                    return Some(next);
-                }
-                continue;
+            let bucket = self.select_flow(limits.quantum)?;
+            if let Some(popped) = self.pop_from_flow(now, limits, bucket, output, dropped) {
+                self.flows.entry(bucket).or_default().deficit -= (output.len() - start) as isize;
+                return Some(popped);
             }
+        }
+    }
+
+    /// The bucket whose turn it is.
+    fn select_flow(&mut self, quantum: usize) -> Option<u64> {
+        while let Some(bucket) = self.continued_flows.pop_front() {
+            if self.flows.get(&bucket).is_some_and(FlowQueue::continues_datagram) {
+                return Some(bucket);
+            }
+        }
+        loop {
             let is_new = !self.new_flows.is_empty();
             let list = if is_new { &mut self.new_flows } else { &mut self.old_flows };
             let bucket = *list.front()?;
             let flow = self.flows.get_mut(&bucket)?;
             if flow.deficit > 0 && !flow.packets.is_empty() {
-                let Some(next) = self.pop_from_flow(now, rtt, bucket, dropped) else { continue };
-                self.flows.entry(bucket).or_default().deficit -= next.0.len() as isize;
-                return Some(next);
+                return Some(bucket);
             }
             list.pop_front();
             flow.is_active = is_new || flow.deficit <= 0;
             if flow.deficit <= 0 {
-                flow.deficit += ROUTED_MTU as isize;
+                flow.deficit += quantum as isize;
             }
             if flow.is_active {
                 self.old_flows.push_back(bucket);
@@ -248,26 +320,55 @@ impl RoutedQueue {
         }
     }
 
-    /// Removes the oldest packet of `bucket`, and returns it unless it is added to `dropped`.
+    /// Removes the oldest segments of `bucket`, and appends them to `output` or to `dropped`.
     fn pop_from_flow(
         &mut self,
         now: Timestamp,
-        rtt: Duration,
+        limits: PopLimits,
         bucket: u64,
+        output: &mut Vec<u8>,
         dropped: &mut Vec<Vec<u8>>,
-    ) -> Option<(Vec<u8>, Duration)> {
+    ) -> Option<PoppedPacket> {
         let flow = self.flows.get_mut(&bucket)?;
-        let (queued_at, mut packet) = flow.pop_packet()?;
-        self.byte_count -= packet.len();
-        let is_admitted = flow.admit_packet(now, now - queued_at, rtt, &mut packet);
-        self.record_continuation(bucket);
-        if is_admitted {
-            return Some((packet, now - queued_at));
+        let mut packet = flow.packets.pop_front()?;
+        let (sojourn, queued_length) = (now - packet.queued_at, packet.get_length());
+        let mut length = packet.get_part_length(limits.max_length);
+        let has_standing_queue = flow.byte_count - length > ROUTED_MTU;
+        let verdict =
+            flow.judge_packet(now, sojourn, limits.rtt, &packet.bytes, has_standing_queue);
+        let (start, mut popped) = (output.len(), None);
+        match verdict {
+            Verdict::Send | Verdict::Mark => {
+                let segment_size = packet.take_part(length, output);
+                if verdict == Verdict::Mark {
+                    mark_congestion(&mut output[start..]);
+                }
+                popped = Some(PoppedPacket { segment_size, sojourn });
+            }
+            Verdict::Drop => {
+                length = packet.get_part_length(0);
+                packet.take_part(length, output);
+                self.drop_count += 1;
+                dropped.push(output.split_off(start));
+            }
+            Verdict::Expire => {
+                length = queued_length;
+                self.drop_count += packet.count_segments() as u64;
+                dropped.push(std::mem::take(&mut packet.bytes));
+            }
         }
-        tracing::debug!(sojourn = ?(now - queued_at), "dropped a routed packet");
-        self.drop_count += 1;
-        dropped.push(packet);
-        None
+        if popped.is_none() {
+            tracing::debug!(?sojourn, "dropped a routed packet");
+        }
+        let mut removed_bytes = queued_length;
+        if length < queued_length {
+            removed_bytes -= packet.get_length();
+            flow.packets.push_front(packet);
+        }
+        flow.byte_count -= removed_bytes;
+        self.byte_count -= removed_bytes;
+        self.record_continuation(bucket);
+        popped
     }
 
     fn record_continuation(&mut self, bucket: u64) {
@@ -282,58 +383,52 @@ impl RoutedQueue {
 impl FlowQueue {
     /// Whether its next packet is a later fragment of the datagram that it has begun.
     fn continues_datagram(&self) -> bool {
-        let next = self.packets.front().and_then(|(_, packet)| parse_fragment(packet));
+        let next = self.packets.front().and_then(|packet| parse_fragment(&packet.bytes));
         self.deficit > MIN_DEFICIT
             && next.is_some_and(|it| {
                 !it.is_first && self.datagram_identification == Some(it.identification)
             })
     }
 
-    fn pop_packet(&mut self) -> Option<(Timestamp, Vec<u8>)> {
-        self.packets.pop_front().inspect(|packet| self.byte_count -= packet.1.len())
-    }
-
-    /// Like [`apply_signal`](Self::apply_signal), but later fragments share the outcome of the
+    /// Like [`select_signal`](Self::select_signal), but later fragments share the outcome of the
     /// first. Their wait behind each other is no congestion, and they are useless unless all arrive.
-    fn admit_packet(
+    fn judge_packet(
         &mut self,
         now: Timestamp,
         sojourn: Duration,
         rtt: Duration,
-        packet: &mut [u8],
-    ) -> bool {
-        match parse_fragment(packet) {
-            Some(Fragment { identification, is_first: true }) => {
-                self.datagram_identification = Some(identification);
-                self.is_datagram_sent = self.apply_signal(now, sojourn, rtt, packet);
+        packet: &[u8],
+        has_standing_queue: bool,
+    ) -> Verdict {
+        let fragment = parse_fragment(packet);
+        if let Some(Fragment { identification, is_first: false }) = fragment
+            && self.datagram_identification == Some(identification)
+        {
+            if !has_standing_queue {
+                self.next_signal_at = None;
             }
-            Some(fragment) if self.datagram_identification == Some(fragment.identification) => {
-                if !self.has_standing_queue() {
-                    self.next_signal_at = None;
-                }
-            }
-            _ => return self.apply_signal(now, sojourn, rtt, packet),
+            return if self.is_datagram_sent { Verdict::Send } else { Verdict::Drop };
         }
-        self.is_datagram_sent
+        let verdict = self.select_signal(now, sojourn, rtt, get_ecn(packet), has_standing_queue);
+        if let Some(Fragment { identification, is_first: true }) = fragment {
+            self.datagram_identification = Some(identification);
+            self.is_datagram_sent = matches!(verdict, Verdict::Send | Verdict::Mark);
+        }
+        verdict
     }
 
-    fn has_standing_queue(&self) -> bool {
-        self.byte_count > ROUTED_MTU
-    }
-
-    /// Marks `packet` if its flow is too fast. Returns `false` if it must be dropped instead.
-    fn apply_signal(
+    /// Decides whether a packet with the codepoint `ecn` tells its sender that the flow is too fast.
+    fn select_signal(
         &mut self,
         now: Timestamp,
         sojourn: Duration,
         rtt: Duration,
-        packet: &mut [u8],
-    ) -> bool {
-        let has_standing_queue = self.has_standing_queue();
+        ecn: u8,
+        has_standing_queue: bool,
+    ) -> Verdict {
         if sojourn > MAX_SOJOURN {
-            return false;
+            return Verdict::Expire;
         }
-        let ecn = get_ecn(packet);
         let is_signalled = if ecn == ECT_1 {
             has_standing_queue && sojourn > L4S_THRESHOLD
         } else {
@@ -343,10 +438,11 @@ impl FlowQueue {
             let interval = MIN_INTERVAL.max(2 * (rtt + target));
             self.run_codel(now, has_standing_queue && sojourn > target, interval)
         };
-        if is_signalled && ecn != NOT_ECT {
-            mark_congestion(packet);
+        match (is_signalled, ecn) {
+            (false, _) => Verdict::Send,
+            (true, NOT_ECT) => Verdict::Drop,
+            (true, _) => Verdict::Mark,
         }
-        !is_signalled || ecn != NOT_ECT
     }
 
     fn run_codel(&mut self, now: Timestamp, is_above_target: bool, interval: Duration) -> bool {

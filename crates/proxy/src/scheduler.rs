@@ -84,6 +84,8 @@ enum Content {
     Message,
     /// Chunks of video or bulk. The segments of a large packet wait for the pacer.
     Chunks,
+    /// Routed packets. The segments of a large packet leave at once.
+    RoutedBatch,
     /// Only what QUIC sends by itself.
     Control,
 }
@@ -218,7 +220,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     fn flush(&mut self, path: usize, class: Class, content: Content) -> usize {
         let segment_size = self.get_packet_size(path) + 1;
         // The outer layer fragments a packet that only exceeds the path's MTU.
-        let max_length = if content == Content::Chunks { segment_size } else { MAX_INNER_PACKET };
+        let is_large = matches!(content, Content::Chunks | Content::RoutedBatch);
+        let max_length = if is_large { segment_size } else { MAX_INNER_PACKET };
         let sender = &mut self.paths[path];
         let mut bytes = 0;
         for subflow in self.subflows.iter_slot(SubflowIndex::new(path, class)) {

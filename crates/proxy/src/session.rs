@@ -32,7 +32,7 @@ pub use self::datagrams::DirectInput;
 pub use self::handover::SessionState;
 use self::hubs::HubState;
 pub use self::send::release_spare_send_buffers;
-use crate::datagram::{DatagramRefusal, DatagramSender, ReceiptLog};
+use crate::datagram::{DatagramSender, ReceiptLog};
 use crate::event::SessionEvent;
 use crate::flow::table::FlowTable;
 use crate::message::ApplicationHeader;
@@ -240,30 +240,6 @@ impl Session {
             }
             self.maintenance_at = now;
         }
-    }
-
-    /// Queues a valid IP packet of at most [`ROUTED_MTU`](crate::ROUTED_MTU) bytes.
-    pub fn send_routed(
-        &mut self,
-        now: Timestamp,
-        class: Class,
-        flow_hash: u64,
-        packet: &[u8],
-    ) -> Result<(), DatagramRefusal> {
-        self.record_payload(now);
-        let path = self.routes.get_routed_path(class).ok_or(DatagramRefusal::NoPath)?;
-        if packet.len() > crate::ROUTED_MTU / 2 {
-            self.routed_until[path] = now + ROUTED_HOLD;
-        }
-        let queue = &mut self.routed[class as usize];
-        let mut dropped = queue.push(now, flow_hash, packet);
-        let queued_bytes = queue.get_queued_bytes();
-        if !self.check_queue_headroom(class, queued_bytes) {
-            dropped.extend(self.routed[class as usize].shorten_longest_flow());
-        }
-        self.flows.events.extend(self.unconfirmed_routed.build_refusals(dropped));
-        self.wake_pinned_path(class);
-        Ok(())
     }
 
     /// Counts and reports a routed packet that has waited in vain for a path.

@@ -205,7 +205,7 @@ fn read_streams(session: &mut Session, [delivered, refused]: &mut [Vec<Vec<u8>>;
             SessionEvent::Datagram(datagram) => {
                 _ = session.confirm_datagram(datagram.sequence, false)
             }
-            SessionEvent::Routed(packet) => delivered.push(packet.to_vec()),
+            SessionEvent::Routed { packet, .. } => delivered.push(packet.to_vec()),
             SessionEvent::RoutedExpired(quote) => refused.push(quote),
             _ => {}
         }

@@ -13,6 +13,7 @@ mod pool;
 mod port_shares;
 pub(crate) mod raw;
 mod route_failover;
+mod routed;
 mod socket_lookup;
 mod source_port;
 mod stream;
@@ -58,9 +59,6 @@ use crate::intercept::{
 use crate::moderator::WakeupModerator;
 use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_transparent};
 use crate::worker::Applications;
-
-/// The turns in which an exiting worker empties its TUN device.
-const MAX_FINAL_READ_COUNT: usize = 256;
 
 /// What the application side of one worker is told when it starts.
 pub(crate) struct EdgeSettings<'a> {
@@ -157,9 +155,7 @@ impl EdgeSockets {
             .open_proxy_ports(Ipv6Addr::LOCALHOST.into())
             .inspect_err(|error| warn!(%error, "IPv6 traffic is not intercepted"));
         let name = format!("{TUN_NAME_PREFIX}{}", self.worker_index);
-        // It makes TCP that goes on to another connector several times cheaper (journal/connector-pools.md).
-        let has_offload = self.options.is_connector && !self.tcp.has_routed_ports();
-        let tun = TunDevice::open(&self.registry, &name, has_offload);
+        let tun = TunDevice::open(&self.registry, &name);
         self.tun = Some(tun.with_context(|| format!("cannot create {name} with /dev/net/tun"))?);
         if self.options.is_connector {
             self.socket_lookup =
@@ -276,7 +272,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Source::Stream(index) => self.tcp.streams.set_ready(index, event),
             Source::Datagram(index) => self.datagrams.set_ready(index),
             Source::Listener(index) => self.tcp.listeners.set_ready(index),
-            Source::TunDevice => self.tun.iter_mut().for_each(|tun| tun.is_readable = true),
+            Source::TunDevice(index) => self.tun.iter_mut().for_each(|tun| tun.set_ready(index)),
             Source::NetworkChange => self.datagrams.neighbors.handle_changes(get_time()),
             Source::ClockStep => self.datagrams.handle_clock_step(),
             Source::Wakeup | Source::Tunnel(_) | Source::Tls(_) => {}
@@ -293,16 +289,16 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         if priority == Priority::Urgent {
             edge.set_batch_time(moderator.get_batch_time());
         }
+        self.tun.iter_mut().for_each(TunDevice::flush_writes);
         self.datagrams.serve(edge, priority, &self.raw, batch);
         self.dispatch_datagrams(edge);
         self.tcp.serve(edge, priority, moderator);
         self.send_transit_messages(edge);
-        if priority == Priority::Elastic {
-            self.read_tun_device(edge);
-        }
+        self.read_tun_device(edge, priority, moderator);
         self.dispatch_transit_resets(edge);
         if let Some(tun) = &mut self.tun {
             self.tcp.answer_syns(&self.raw, tun);
+            tun.flush_writes();
         }
     }
 
@@ -358,7 +354,9 @@ impl<G: Edge> Applications<G> for EdgeSockets {
                 self.datagrams.report_loss(&self.raw, flow, length, &payload_prefix);
             }
             Event::DatagramFlowNeeded(request) => self.open_requested_flow(edge, request),
-            Event::IpPacket { packet, is_reply } => self.deliver_packet(edge, &packet, is_reply),
+            Event::IpPacket { packet, segment_size, is_reply } => {
+                self.deliver_packet(edge, packet, segment_size, is_reply)
+            }
             Event::PassedPacket { packet, received_at, hop } => {
                 if !self.receive_transit_message(edge, &packet, hop) {
                     self.dispatch_packet(edge, &packet, received_at, Origin::Pool(hop));
@@ -372,6 +370,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
                 self.refuse_packet(&headers, &quote, raw::IcmpError::HostUnreachable);
             }
             Event::PolicyApplied { ref policy, .. } => {
+                self.tun.iter_mut().for_each(|tun| tun.set_policy(policy));
                 self.join_pool(edge, policy);
                 self.tcp.resume_openings(edge);
                 return Some(event);
@@ -407,13 +406,13 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         self.socket_lookup.iter_mut().for_each(SocketLookup::clear_cache);
         if let Some(tun) = &mut self.tun {
             edge.record_routed_drops(tun.count_new_drops());
-            tun.restore_device(&self.registry);
+            tun.restore_device();
         }
         self.flow_log.record_changed_flows(edge);
     }
 
     fn poll_timeout(&self) -> Timestamp {
-        if self.tun.as_ref().is_some_and(|tun| tun.is_readable) {
+        if self.tun.as_ref().is_some_and(TunDevice::has_work) {
             return Timestamp::ZERO;
         }
         self.tcp.poll_timeout().min(self.datagrams.poll_timeout())
@@ -429,10 +428,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
 
     fn reset_flows(&mut self, edge: &mut G) {
         self.datagrams.refuse_input(&self.raw);
-        self.tun.iter_mut().for_each(|tun| tun.is_readable = true);
-        for _ in 0..MAX_FINAL_READ_COUNT {
-            self.read_tun_device(edge);
-        }
+        self.drain_tun_device(edge);
         edge.discard_routed_packets();
         downcast_connector(edge).into_iter().for_each(Connector::discard_pool_packets);
         for record in edge.iter_flow_records().collect::<Vec<_>>() {

@@ -5,6 +5,7 @@ mod deadline;
 mod rights;
 mod ring;
 mod steering;
+mod tap;
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -24,6 +25,7 @@ pub use self::deadline::{Datagram, send_before};
 pub(crate) use self::rights::{MAX_DESCRIPTORS_PER_MESSAGE, receive_descriptors};
 pub(crate) use self::ring::ReceiveRing;
 pub(crate) use self::steering::bind_urgent_socket;
+pub(crate) use self::tap::open_tap;
 
 /// The length of `virtio_net_hdr`.
 pub(crate) const TUN_HEADER_LENGTH: usize = 10;
@@ -228,10 +230,9 @@ pub(crate) fn create_tun_device(name: &str) -> io::Result<File> {
     Ok(file)
 }
 
-/// Sets whether a TUN device takes TCP packets of up to 64 KiB, and packets without a checksum.
+/// Sets the offloads of a TUN device to `flags`, which are `TUN_F_` values.
 #[expect(unsafe_code)]
-pub(crate) fn set_tun_offload(device: &File, is_enabled: bool) -> io::Result<()> {
-    let flags = if is_enabled { libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_TSO6 } else { 0 };
+pub(crate) fn set_tun_offload(device: &File, flags: u32) -> io::Result<()> {
     let flags = libc::c_ulong::from(flags);
     // SAFETY: TUNSETOFFLOAD takes its argument by value.
     check_result(unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETOFFLOAD, flags) }).map(drop)

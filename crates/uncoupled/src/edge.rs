@@ -359,7 +359,12 @@ impl Edge for EdgeGateway {
 
     fn confirm_datagram(&mut self, _: Timestamp, _: DatagramId, _: DatagramOutcome) {}
 
-    fn send_ip_packet(&mut self, _: Timestamp, _: &[u8]) -> Result<(), Refusal> {
+    fn send_ip_segments(
+        &mut self,
+        _: Timestamp,
+        _: &[u8],
+        _: Option<nestgate_node::SegmentLayout>,
+    ) -> Result<(), Refusal> {
         Err(Refusal::Denied)
     }
 

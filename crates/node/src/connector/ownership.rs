@@ -275,7 +275,11 @@ impl Connector {
         let started_at = packet.hop.held_at.unwrap_or(now);
         let attempt = LookupAttempt { key, headers, shop, own_claim, started_at, is_from_host };
         let result = self.route_packet(now, &attempt, packet);
-        if result.is_err() && !packet.is_stream && result != Err(DropCause::QueueFull) {
+        if result.is_err()
+            && !packet.is_stream
+            && !packet.is_gso
+            && result != Err(DropCause::QueueFull)
+        {
             let quote = packet.bytes[..packet.bytes.len().min(MAX_EXPORTED_LENGTH)].to_vec();
             self.sessions.events.push_back(Event::PacketUndelivered { quote });
         }
@@ -326,6 +330,7 @@ impl Connector {
                 ownership.lookups.close_lookup(key);
                 Ok(false)
             }
+            _ if packet.is_gso => Ok(true),
             Verdict::Remote(_) if packet.hop.count >= MAX_HOP_COUNT => Err(DropCause::NoRoute),
             Verdict::Remote(owner) => {
                 ownership.send_packet(now, owner, attempt, packet).map(|()| true)

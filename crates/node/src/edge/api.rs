@@ -168,7 +168,18 @@ pub trait Edge: Gateway {
     );
 
     /// Queues an IP packet from the TUN device.
-    fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal>;
+    fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal> {
+        self.send_ip_segments(now, packet, None)
+    }
+
+    /// Like [`send_ip_packet`](Self::send_ip_packet). With a `layout`, `packet` is a GSO packet. That
+    /// is never held for a path, so after a refusal the driver sends its segments one by one.
+    fn send_ip_segments(
+        &mut self,
+        now: Timestamp,
+        packet: &[u8],
+        layout: Option<crate::SegmentLayout>,
+    ) -> Result<(), Refusal>;
 
     /// Reports each routed packet without a confirmation as undelivered, because the gateway exits.
     fn discard_routed_packets(&mut self) {}

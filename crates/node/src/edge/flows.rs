@@ -279,7 +279,8 @@ impl<State> SessionTable<State> {
                 length: datagram.length,
                 payload_prefix: datagram.payload_prefix,
             },
-            SessionEvent::Routed(packet) => Event::IpPacket {
+            SessionEvent::Routed { packet, segment_size } => Event::IpPacket {
+                segment_size,
                 is_reply: self.accept_ip_packet(index, &packet)?.is_reply,
                 packet,
             },

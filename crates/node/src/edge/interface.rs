@@ -281,10 +281,15 @@ impl<Role: EdgeRole> Edge for Role {
         self.get_sessions_mut().confirm_datagram(now, datagram_id, outcome);
     }
 
-    fn send_ip_packet(&mut self, now: Timestamp, packet: &[u8]) -> Result<(), Refusal> {
+    fn send_ip_segments(
+        &mut self,
+        now: Timestamp,
+        packet: &[u8],
+        layout: Option<crate::SegmentLayout>,
+    ) -> Result<(), Refusal> {
         let headers = self.get_sessions_mut().parse_local_packet(packet);
         let (index, routed) = resolve_local_packet(self, now, &headers.ok_or(Refusal::Denied)?)?;
-        self.get_sessions_mut().send_ip_packet(now, index, &routed, packet)
+        self.get_sessions_mut().send_ip_packet(now, index, &routed, packet, layout)
     }
 
     fn discard_routed_packets(&mut self) {

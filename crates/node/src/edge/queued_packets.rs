@@ -43,7 +43,9 @@ impl<State> SessionTable<State> {
     /// Queues a withdrawn packet in its new class, or refuses it.
     pub(super) fn requeue_packet(&mut self, now: Timestamp, index: usize, packet: Vec<u8>) {
         let routed = self.classify_queued_packet(now, index, &packet);
-        if routed.is_none_or(|routed| self.send_ip_packet(now, index, &routed, &packet).is_err()) {
+        if routed
+            .is_none_or(|routed| self.send_ip_packet(now, index, &routed, &packet, None).is_err())
+        {
             self.events.push_back(Event::PacketUndelivered { quote: packet });
         }
     }

@@ -129,6 +129,7 @@ impl<State> SessionTable<State> {
         index: usize,
         allowed: &AllowedPacket,
         packet: &[u8],
+        layout: Option<crate::SegmentLayout>,
     ) -> Result<(), Refusal> {
         if allowed.is_realtime() {
             return Err(Refusal::NeedsFlow);
@@ -152,7 +153,7 @@ impl<State> SessionTable<State> {
             return Ok(());
         }
         let admitted = AdmittedPacket { key: *key, class, realtime, is_exempt: is_exempt(key) };
-        self.queue_routed(now, index, &admitted, packet)
+        self.queue_routed(now, index, &admitted, packet, layout)
     }
 
     /// The key of a packet that the session at `index` has received, if the policy allows it.

@@ -2,7 +2,7 @@
 
 use nestgate_flow::FlowKey;
 use nestgate_policy::Protocol;
-use nestgate_proxy::{DatagramRefusal, ROUTED_MTU};
+use nestgate_proxy::{DatagramRefusal, ROUTED_MTU, SegmentLayout};
 use nestgate_wire::{Class, Timestamp};
 
 use super::SessionTable;
@@ -19,15 +19,17 @@ pub(super) struct AdmittedPacket {
 }
 
 impl<State> SessionTable<State> {
-    /// Queues `packet` in the session at `index`, or holds it during a short outage.
+    /// Queues `packet` in the session at `index`, or holds it during a short outage. A GSO
+    /// packet, which has a `layout`, is not held.
     pub(super) fn queue_routed(
         &mut self,
         now: Timestamp,
         index: usize,
         &AdmittedPacket { ref key, class, realtime, is_exempt }: &AdmittedPacket,
         packet: &[u8],
+        layout: Option<SegmentLayout>,
     ) -> Result<(), Refusal> {
-        if packet.len() > ROUTED_MTU {
+        if layout.map_or(packet.len(), |it| it.get_segment_length()) > ROUTED_MTU {
             return Err(Refusal::TooBig { mtu: ROUTED_MTU as u16 });
         }
         self.record_sent_packet(now, key, class, packet);
@@ -35,8 +37,12 @@ impl<State> SessionTable<State> {
             return Err(DatagramRefusal::NoPath.into());
         }
         let flow_hash = key.compute_hash();
-        let result =
-            self.update(index, |peer| peer.session.send_routed(now, class, flow_hash, packet));
+        let result = self.update(index, |peer| {
+            peer.session.send_routed_segments(now, class, flow_hash, packet, layout)
+        });
+        if layout.is_some() {
+            return Ok(result?);
+        }
         let queue = &mut self.peers[index].held_packets[class as usize];
         if result.is_err() && !realtime && queue.hold_packet(now, flow_hash, packet) {
             return Ok(());

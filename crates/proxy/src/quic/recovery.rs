@@ -153,6 +153,7 @@ impl ProbeTimer {
 ///
 /// A path's loss estimate covers only its uplink. If a leg drops a segment of every long packet, as
 /// a short buffer does at the end of each burst, the same packets would be repeated forever.
+#[derive(Clone)]
 pub(crate) struct LengthLimit {
     max_length: usize,
 }

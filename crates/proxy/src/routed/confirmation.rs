@@ -1,5 +1,6 @@
 //! Follows each routed UDP packet until the peer confirms it, so that its sender can be told of a
 //! loss. TCP repairs its own losses, and an error would abort a connection that is being opened.
+//! Large batches are followed too, because their losses limit the length of the next ones.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{Fragment, IPV6_FRAGMENT_HEADER, is_ipv4, parse_fragment};
 use crate::event::SessionEvent;
 use crate::message::DatagramReceipt;
+use crate::quic::recovery::LengthLimit;
 
 /// A packet counts as lost without a receipt after one RTT and this time, which covers three reports.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,6 +30,11 @@ const PROTOCOL_UDP: u8 = 17;
 /// The routed packets of a session that have no receipt yet.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct UnconfirmedPackets {
+    #[serde(skip)]
+    length_limit: LengthLimit,
+    /// Whether the peer's latest report says that it reads batches.
+    #[serde(skip)]
+    pub(crate) is_batch_accepted: bool,
     classes: [ClassPackets; 4],
     /// The identification and the start of the latest first fragments. An error must quote that.
     first_fragments: VecDeque<(u32, Vec<u8>)>,
@@ -40,10 +47,14 @@ struct ClassPackets {
     /// One entry per counter value from `first_counter`; `None` once it is confirmed.
     packets: VecDeque<Option<SentPacket>>,
     first_counter: u32,
+    /// The counter value of one packet of each batch of several segments, and the batch's length.
+    #[serde(skip)]
+    batches: VecDeque<(u32, usize)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 struct SentPacket {
+    /// Empty if the loss causes no error.
     quote: Vec<u8>,
     lost_at: Timestamp,
 }
@@ -57,13 +68,41 @@ impl UnconfirmedPackets {
         rtt: Duration,
         packet: &[u8],
     ) -> u32 {
-        if self.classes[class as usize].packets.len() >= MAX_UNCONFIRMED_COUNT {
+        let Some(quote) = self.build_quote(packet) else { return 0 };
+        self.add_packet(class, SentPacket { quote, lost_at: now + rtt + RECEIPT_TIMEOUT })
+    }
+
+    /// Follows a batch of `length` bytes by its last packet, which has `number` so far. Returns the
+    /// number for that packet's header.
+    pub(crate) fn record_batch(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        rtt: Duration,
+        mut number: u32,
+        length: usize,
+    ) -> u32 {
+        if number == 0 {
+            let lost_at = now + rtt + RECEIPT_TIMEOUT;
+            number = self.add_packet(class, SentPacket { quote: Vec::new(), lost_at });
+        }
+        let batch = (number != 0).then_some((number & COUNTER_MASK, length));
+        self.classes[class as usize].batches.extend(batch);
+        number
+    }
+
+    /// The longest batch, given the losses of earlier ones.
+    pub(crate) fn get_max_batch_length(&self) -> usize {
+        self.length_limit.get_max_length()
+    }
+
+    fn add_packet(&mut self, class: Class, packet: SentPacket) -> u32 {
+        let ClassPackets { packets, first_counter, .. } = &mut self.classes[class as usize];
+        if packets.len() >= MAX_UNCONFIRMED_COUNT {
             return 0;
         }
-        let Some(quote) = self.build_quote(packet) else { return 0 };
-        let ClassPackets { packets, first_counter } = &mut self.classes[class as usize];
         let counter = (*first_counter + packets.len() as u32) & COUNTER_MASK;
-        packets.push_back(Some(SentPacket { quote, lost_at: now + rtt + RECEIPT_TIMEOUT }));
+        packets.push_back(Some(packet));
         (class as u32 + 1) << COUNTER_BITS | counter
     }
 
@@ -82,6 +121,14 @@ impl UnconfirmedPackets {
                 }
             }
         }
+        // A class keeps to one path, so a batch is lost if a later one has arrived.
+        for class in &mut self.classes {
+            let last_index = class.batches.iter().rposition(|it| class.is_resolved(it.0));
+            for _ in 0..last_index.map_or(0, |index| index + 1) {
+                let Some((counter, length)) = class.batches.pop_front() else { break };
+                self.length_limit.record_outcome(length, class.is_resolved(counter));
+            }
+        }
     }
 
     pub(crate) fn poll_timeout(&self) -> Timestamp {
@@ -90,17 +137,25 @@ impl UnconfirmedPackets {
 
     /// Returns the start of a packet that counts as lost at `now`.
     pub(crate) fn pop_lost_packet(&mut self, now: Timestamp) -> Option<Vec<u8>> {
-        let sent = self
-            .classes
-            .iter_mut()
-            .find(|sent| !sent.packets.is_empty() && sent.poll_timeout() <= now)?;
-        let packet = sent.packets.front_mut()?.take()?;
-        sent.remove_resolved();
-        Some(packet.quote)
+        loop {
+            let mut classes = self.classes.iter_mut();
+            let sent = classes.find(|it| !it.packets.is_empty() && it.poll_timeout() <= now)?;
+            let packet = sent.packets.front_mut()?.take()?;
+            if let Some((_, length)) = sent.batches.pop_front_if(|it| it.0 == sent.first_counter) {
+                self.length_limit.record_outcome(length, false);
+            }
+            sent.remove_resolved();
+            if !packet.quote.is_empty() {
+                return Some(packet.quote);
+            }
+        }
     }
 
     pub(crate) fn release_spare_capacity(&mut self) {
-        self.classes.iter_mut().for_each(|class| class.packets.release_spare_capacity());
+        for class in &mut self.classes {
+            class.packets.release_spare_capacity();
+            class.batches.release_spare_capacity();
+        }
     }
 
     /// Returns an event for each UDP packet of `dropped`, which a queue has not sent.
@@ -140,6 +195,11 @@ impl ClassPackets {
             self.packets.range_mut(range).for_each(|packet| *packet = None);
         }
         self.remove_resolved();
+    }
+
+    fn is_resolved(&self, counter: u32) -> bool {
+        let index = counter.wrapping_sub(self.first_counter) & COUNTER_MASK;
+        self.packets.get(index as usize).is_none_or(Option::is_none)
     }
 
     fn remove_resolved(&mut self) {

@@ -150,7 +150,7 @@ impl OverheadFilter {
 }
 
 /// The segments of a packet of at most `byte_count` bytes, on a path that loses the fraction `loss`.
-fn compute_segment_count(byte_count: f64, loss: f32, segment_size: usize) -> usize {
+pub(super) fn compute_segment_count(byte_count: f64, loss: f32, segment_size: usize) -> usize {
     let count = (byte_count / segment_size as f64).min(MAX_PACKET_LOSS / f64::from(loss));
     (count as usize).clamp(1, MAX_BATCH_PACKETS)
 }

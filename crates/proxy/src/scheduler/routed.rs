@@ -4,12 +4,20 @@ use std::time::Duration;
 
 use nestgate_wire::{Class, encode_record};
 
-use super::elastic::MAX_PACKET_TIME;
+use super::elastic::{MAX_PACKET_TIME, compute_segment_count};
 use super::{Content, Scheduler};
 use crate::message::DatagramHeader;
 use crate::packet::InnerPacket;
+use crate::quic::connection::DATAGRAM_OVERHEAD;
+use crate::quic::segment::TRAILER_LENGTH;
 use crate::quic::subflow_set::SubflowIndex;
-use crate::routed::ROUTED_MTU;
+use crate::routed::batch::{ENTRY_HEADER_LENGTH, write_entry_header};
+use crate::routed::{PopLimits, ROUTED_MTU};
+
+/// The fewest segments for which packets are batched. Below that, a batch saves nothing.
+const MIN_BATCH_SEGMENTS: usize = 4;
+/// What a batch leaves free for an ACK frame.
+const ACK_RESERVE: usize = 24;
 
 impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     pub(super) fn has_routed_packets(&self, path: usize, class: Class) -> bool {
@@ -39,12 +47,19 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             }
         };
         let (rtt, mut bytes) = (self.get_base_rtt(path), 0);
-        while bytes < min_bytes {
-            let mut dropped = Vec::new();
-            let packet = self.routed[class as usize].pop(self.now, rtt, &mut dropped);
-            self.flows.events.extend(self.unconfirmed_routed.build_refusals(dropped));
-            let Some((packet, _)) = packet else { break };
-            bytes += self.send_routed_packet(path, class, packet)?;
+        while bytes < min_bytes && !self.routed[class as usize].is_empty() {
+            let segment_count = self.compute_batch_segments(path, min_bytes - bytes);
+            let sent_bytes = if segment_count >= MIN_BATCH_SEGMENTS {
+                self.send_routed_batch(path, class, segment_count)
+            } else {
+                let (mut packet, mut dropped) = (Vec::new(), Vec::new());
+                let limits = PopLimits::for_single_packet(rtt);
+                let queue = &mut self.routed[class as usize];
+                let popped = queue.pop(self.now, limits, &mut packet, &mut dropped);
+                self.flows.events.extend(self.unconfirmed_routed.build_refusals(dropped));
+                popped.map_or(Some(0), |_| self.send_routed_packet(path, class, &packet))
+            };
+            bytes += sent_bytes?;
         }
         Some(bytes)
     }
@@ -65,7 +80,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             let mut dropped = Vec::new();
             let packet = self.routed[class as usize].pop_sparse(self.now, rtt, &mut dropped);
             self.flows.events.extend(self.unconfirmed_routed.build_refusals(dropped));
-            if let Some(bytes) = packet.and_then(|it| self.send_routed_packet(path, class, it)) {
+            if let Some(bytes) = packet.and_then(|it| self.send_routed_packet(path, class, &it)) {
                 self.routed[class as usize].record_sparse_sent(self.now, bytes);
             }
         }
@@ -75,19 +90,91 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         Duration::from_secs_f32(self.paths[path].controller.signal.base_rtt)
     }
 
-    /// Returns the bytes sent; `None` if `path` has no subflow for `class`.
-    fn send_routed_packet(&mut self, path: usize, class: Class, packet: Vec<u8>) -> Option<usize> {
-        // The receipts return on the control path.
+    /// The time after which a receipt can arrive. It returns on the control path.
+    fn get_receipt_rtt(&self, path: usize) -> Duration {
         let rtts = [path, self.routes.control.unwrap_or(path)]
-            .map(|path| Duration::from_secs_f32(self.paths[path].controller.signal.get_rtt()));
-        let number =
-            self.unconfirmed_routed.record_packet(self.now, class, rtts[0].max(rtts[1]), &packet);
+            .map(|path| self.paths[path].controller.signal.get_rtt());
+        Duration::from_secs_f32(rtts[0].max(rtts[1]))
+    }
+
+    /// The most segments of a batch, if the pacer lets `byte_count` bytes leave now. No batch waits
+    /// for the pacer, so it delays no other packet for longer than single packets would.
+    fn compute_batch_segments(&self, path: usize, byte_count: usize) -> usize {
+        if !self.unconfirmed_routed.is_batch_accepted {
+            return 0;
+        }
+        let size = self.get_packet_size(path).min(ROUTED_MTU);
+        let byte_count =
+            (byte_count + size / 2).min(self.unconfirmed_routed.get_max_batch_length());
+        compute_segment_count(byte_count as f64, self.paths[path].controller.signal.loss, size)
+    }
+
+    /// Sends one QUIC packet of at most `segment_count` segments. Returns like
+    /// [`send_routed_packet`](Self::send_routed_packet).
+    fn send_routed_batch(
+        &mut self,
+        path: usize,
+        class: Class,
+        segment_count: usize,
+    ) -> Option<usize> {
+        let segment_size = self.get_packet_size(path) + 1;
+        let capacity =
+            segment_count * (segment_size - TRAILER_LENGTH) - 1 - DATAGRAM_OVERHEAD - ACK_RESERVE;
+        let (rtt, receipt_rtt) = (self.get_base_rtt(path), self.get_receipt_rtt(path));
+        let (queue, unconfirmed) =
+            (&mut self.routed[class as usize], &mut *self.unconfirmed_routed);
+        let mut frame = Vec::with_capacity(capacity.min(2 * queue.get_queued_bytes()));
+        encode_record(&DatagramHeader::RoutedBatch, &mut frame);
+        let (first_start, mut last_entry, mut dropped) = (frame.len(), None, Vec::new());
+        while let Some(max_length @ ROUTED_MTU..) =
+            capacity.checked_sub(frame.len() + ENTRY_HEADER_LENGTH)
+        {
+            let start = frame.len();
+            frame.extend([0; ENTRY_HEADER_LENGTH]);
+            let limits = PopLimits { rtt, max_length, quantum: capacity };
+            let Some(popped) = queue.pop(self.now, limits, &mut frame, &mut dropped) else {
+                frame.truncate(start);
+                break;
+            };
+            let packet = &frame[start + ENTRY_HEADER_LENGTH..];
+            if start == first_start && popped.segment_size == 0 && queue.is_empty() {
+                self.flows.events.extend(unconfirmed.build_refusals(dropped));
+                return self.send_routed_packet(path, class, packet);
+            }
+            let number = unconfirmed.record_packet(self.now, class, receipt_rtt, packet);
+            write_entry_header(&mut frame[start..], number, popped.segment_size);
+            last_entry = Some((start, number, popped.segment_size));
+        }
+        self.flows.events.extend(unconfirmed.build_refusals(dropped));
+        let Some((start, number, last_segment_size)) = last_entry else { return Some(0) };
+        if frame.len() > segment_size {
+            let number =
+                unconfirmed.record_batch(self.now, class, receipt_rtt, number, frame.len());
+            write_entry_header(&mut frame[start..], number, last_segment_size);
+        }
+        self.send_routed_frame(path, class, frame, Content::RoutedBatch)
+    }
+
+    /// Returns the bytes sent; `None` if `path` has no subflow for `class`.
+    fn send_routed_packet(&mut self, path: usize, class: Class, packet: &[u8]) -> Option<usize> {
+        let rtt = self.get_receipt_rtt(path);
+        let number = self.unconfirmed_routed.record_packet(self.now, class, rtt, packet);
         let mut frame = Vec::with_capacity(packet.len() + 5);
         encode_record(&DatagramHeader::Routed { number }, &mut frame);
-        frame.extend(packet);
+        frame.extend_from_slice(packet);
+        self.send_routed_frame(path, class, frame, Content::Message)
+    }
+
+    fn send_routed_frame(
+        &mut self,
+        path: usize,
+        class: Class,
+        frame: Vec<u8>,
+        content: Content,
+    ) -> Option<usize> {
         let subflow = self.subflows.get_usable(SubflowIndex::new(path, class))?;
         subflow.send_datagram(self.now, frame.into(), false);
-        // In one QUIC packet, all would be lost together.
-        Some(self.flush(path, class, Content::Message))
+        // QUIC would put the next frame into the same packet, and both would be lost together.
+        Some(self.flush(path, class, content))
     }
 }

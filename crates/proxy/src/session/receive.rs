@@ -157,13 +157,8 @@ impl Session {
                         path.into(),
                         Duration::from_millis(duration_ms.into()),
                     ),
-                    DatagramHeader::Routed { number } => {
-                        if number != 0 {
-                            self.peer.routed_receipts.record(number.into(), false);
-                            self.add_error_credit();
-                        }
-                        self.flows.events.push_back(SessionEvent::Routed(payload))
-                    }
+                    DatagramHeader::Routed { number } => self.receive_routed(number, payload, 0),
+                    DatagramHeader::RoutedBatch => self.receive_routed_batch(payload)?,
                 }
             }
         }

@@ -106,6 +106,7 @@ impl Session {
         self.needs_turn |= report.subflows.iter().any(
             |receipt| matches!(&receipt.progress, Progress::Packets(it) if it.run_lengths.len() > 1),
         );
+        self.unconfirmed_routed.is_batch_accepted = report.accepts_batches;
         self.unconfirmed_routed.handle_receipts(report.routed.as_deref());
         for receipt in report.datagrams {
             self.datagrams.handle_receipt(receipt);
@@ -157,7 +158,7 @@ impl Session {
             loss_percent: self.take_loss_percent(),
             needs_answer: self.is_attachment_unconfirmed
                 || (now - self.received_at > OPEN_REPORT_INTERVAL && self.has_unconfirmed_bytes()),
-            reserved: false,
+            accepts_batches: true,
             control_offset: self.flows.control.get_received_offset(),
             subflows: self.subflows.make_receipts(now),
             datagrams: self.peer.receipts.take_receipts(),

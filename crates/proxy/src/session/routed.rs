@@ -1,14 +1,18 @@
-//! The routed packets of a session that will not arrive: lost, stalled or withdrawn ones.
+//! The routed packets of a session, and the errors for those that will not arrive.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use nestgate_wire::{Class, Timestamp};
 
-use super::Session;
+use super::{ROUTED_HOLD, Session};
+use crate::datagram::DatagramRefusal;
+use crate::error::ProtocolError;
 use crate::event::SessionEvent;
 use crate::flow_descriptor::RoutedOpening;
 use crate::message::ControlMessage;
-use crate::routed::RoutedQueue;
+use crate::routed::batch::{BatchEntry, split_entry};
+use crate::routed::{ROUTED_MTU, RoutedQueue, SegmentLayout};
 
 /// The longest ICMP error on the control flow. A gateway's own errors are shorter.
 const MAX_ERROR_LENGTH: usize = 576;
@@ -22,6 +26,61 @@ const ROUTED_ERROR_INTERVAL: Duration = Duration::from_millis(5);
 const ROUTED_ERROR_BURST: Duration = Duration::from_millis(500);
 
 impl Session {
+    /// Queues a valid IP packet of at most [`ROUTED_MTU`] bytes.
+    pub fn send_routed(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        flow_hash: u64,
+        packet: &[u8],
+    ) -> Result<(), DatagramRefusal> {
+        self.send_routed_segments(now, class, flow_hash, packet, None)
+    }
+
+    /// Like [`send_routed`](Self::send_routed). With a `layout`, `packet` is a GSO packet, and the
+    /// limit applies to its segments.
+    pub fn send_routed_segments(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        flow_hash: u64,
+        packet: &[u8],
+        layout: Option<SegmentLayout>,
+    ) -> Result<(), DatagramRefusal> {
+        self.record_payload(now);
+        let path = self.routes.get_routed_path(class).ok_or(DatagramRefusal::NoPath)?;
+        if packet.len() > ROUTED_MTU / 2 {
+            self.routed_until[path] = now + ROUTED_HOLD;
+        }
+        let queue = &mut self.routed[class as usize];
+        let mut dropped = queue.push_segments(now, flow_hash, packet, layout);
+        let queued_bytes = queue.get_queued_bytes();
+        if !self.check_queue_headroom(class, queued_bytes) {
+            dropped.extend(self.routed[class as usize].shorten_longest_flow());
+        }
+        self.flows.events.extend(self.unconfirmed_routed.build_refusals(dropped));
+        self.wake_pinned_path(class);
+        Ok(())
+    }
+
+    pub(super) fn receive_routed(&mut self, number: u32, packet: Bytes, segment_size: u16) {
+        if number != 0 {
+            self.peer.routed_receipts.record(number.into(), false);
+            self.add_error_credit();
+        }
+        self.flows.events.push_back(SessionEvent::Routed { packet, segment_size });
+    }
+
+    pub(super) fn receive_routed_batch(&mut self, mut batch: Bytes) -> Result<(), ProtocolError> {
+        // The sender's length limit needs the receipts as soon as that of the streams does.
+        self.peer.unreported_bytes += batch.len() as u64;
+        while !batch.is_empty() {
+            let BatchEntry { number, segment_size, packet } = split_entry(&mut batch)?;
+            self.receive_routed(number, packet, segment_size);
+        }
+        Ok(())
+    }
+
     /// Permits one reliable error, for a datagram that a receipt will call delivered.
     pub(super) fn add_error_credit(&mut self) {
         self.peer.error_credit = (self.peer.error_credit + 1).min(MAX_ERROR_CREDIT);
@@ -61,7 +120,9 @@ impl Session {
 
     /// Reports a routed packet of the peer again, after the events so far.
     pub fn requeue_received_packet(&mut self, packet: Vec<u8>) {
-        self.flows.events.push_back(SessionEvent::Routed(packet.into()));
+        self.flows
+            .events
+            .push_back(SessionEvent::Routed { packet: packet.into(), segment_size: 0 });
     }
 
     /// Lets the owner filter the queued routed packets of `class` without borrowing the session.

@@ -3,7 +3,9 @@
 
 use std::net::IpAddr;
 
-use nestgate_node::{Edge, FlowRequest, PacketHeaders, PacketKind, PoolHop, Refusal};
+use nestgate_node::{
+    Edge, FlowRequest, PacketHeaders, PacketKind, PoolHop, Refusal, SegmentLayout,
+};
 use nestgate_policy::Protocol;
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{Timestamp, Transport};
@@ -12,14 +14,9 @@ use tracing::debug;
 use super::EdgeSockets;
 use super::raw::IcmpError;
 use super::syn::Answer;
-use super::tcp_packet::split_segment;
 use super::udp_packet::fragment_udp_packet;
 use crate::clock::get_time;
 use crate::intercept::TUN_MTU;
-
-/// The most packets that one iteration of the event loop reads from the TUN device. A TCP packet
-/// above the MTU counts once per segment.
-const READ_BUDGET: usize = 64;
 
 /// Where a packet has come from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,20 +32,6 @@ pub(super) enum Origin {
 }
 
 impl EdgeSockets {
-    pub(super) fn read_tun_device(&mut self, edge: &mut impl Edge) {
-        self.tun.iter_mut().for_each(|tun| tun.start_iteration(get_time()));
-        let mut buffer = std::mem::take(&mut self.packet_buffer);
-        buffer.resize(1 << 16, 0);
-        let mut packet_count = 0;
-        while packet_count < READ_BUDGET {
-            let packet = self.tun.as_mut().and_then(|tun| tun.read_packet(&mut buffer));
-            let Some((packet, received_at)) = packet else { break };
-            packet_count += packet.len().div_ceil(TUN_MTU.into());
-            self.dispatch_packet(edge, packet, received_at, Origin::Routed);
-        }
-        self.packet_buffer = buffer;
-    }
-
     /// Dispatches the datagrams that have found no flow, or that go on to another shop.
     pub(super) fn dispatch_datagrams(&mut self, edge: &mut impl Edge) {
         while let Some(pending) = self.datagrams.pending.pop_front() {
@@ -69,22 +52,9 @@ impl EdgeSockets {
         }
     }
 
-    fn is_for_shop(&self, packet: &[u8]) -> bool {
+    pub(super) fn is_for_shop(&self, packet: &[u8]) -> bool {
         let headers = self.roster.as_ref().and_then(|_| PacketHeaders::parse(packet));
         headers.is_some_and(|headers| self.is_shop_address(headers.tuple.destination.ip()))
-    }
-
-    /// Delivers a routed packet from the far gateway.
-    pub(super) fn deliver_packet(&mut self, edge: &mut impl Edge, packet: &[u8], is_reply: bool) {
-        if self.is_for_shop(packet) {
-            self.dispatch_packet(edge, packet, get_time(), Origin::Routed);
-        } else if is_reply && !self.options.preserves_source {
-            // The kernel translates what comes from the TUN device, unless it knows the flow. It can
-            // have forgotten that, or the opener's packets can have entered another connector.
-            self.raw.send_packet(packet);
-        } else if let Some(tun) = &mut self.tun {
-            tun.write_packet(packet);
-        }
     }
 
     /// Always false at a shop, which has no roster.
@@ -187,8 +157,8 @@ impl EdgeSockets {
             }
             // A reload has removed the port of this connection from `routed_tcp_ports`.
             if edge.has_routed_flow(now, headers) && !self.has_open_connection(tuple) {
-                let segments = split_segment(packet, TUN_MTU.into()).ok_or(Refusal::NoPath)?;
-                return segments.iter().try_for_each(|segment| edge.send_ip_packet(now, segment));
+                let layout = SegmentLayout::parse_oversized(packet, TUN_MTU.into());
+                return edge.send_ip_segments(now, packet, layout);
             }
             self.raw.inject_packet(packet);
             return Ok(());
@@ -218,7 +188,7 @@ impl EdgeSockets {
 
     /// Whether a packet belongs to a proxied connection. One stays proxied when a reload adds its port
     /// to `routed_tcp_ports`.
-    fn is_stream_packet(&mut self, edge: &impl Edge, headers: &PacketHeaders) -> bool {
+    pub(super) fn is_stream_packet(&mut self, edge: &impl Edge, headers: &PacketHeaders) -> bool {
         self.tcp.is_proxied(headers)
             || (headers.protocol == Protocol::TCP
                 && headers.kind != PacketKind::Opening

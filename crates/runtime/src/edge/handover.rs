@@ -30,8 +30,10 @@ impl EdgeSockets {
         edge: &mut impl Edge,
         channel: &Channel,
     ) -> anyhow::Result<()> {
+        self.drain_tun_device(edge);
         if let Some(tun) = &mut self.tun {
             self.tcp.answer_syns(&self.raw, tun);
+            tun.flush_writes();
         }
         self.tcp.start_pending_connections(edge);
         // A successor of another release may not read them, and keeps the kernel's rules at first.

@@ -33,8 +33,25 @@ impl EdgeSockets {
             return false;
         }
         let presence = self.find_presence(key);
-        let packet = PoolPacket { bytes, received_at, is_stream, hop, presence };
+        let packet = PoolPacket { bytes, received_at, is_stream, hop, presence, is_gso: false };
         downcast_connector(edge).is_some_and(|it| it.pass_packet(get_time(), packet, is_from_host))
+    }
+
+    /// Whether the routed flow of a GSO packet belongs to this worker. The packet stays here.
+    pub(super) fn is_owner(
+        &mut self,
+        edge: &mut impl Edge,
+        headers: &PacketHeaders,
+        bytes: &[u8],
+        received_at: Timestamp,
+    ) -> bool {
+        let Some(connector) = downcast_connector(edge) else { return true };
+        let key = LookupKey::from_packet(headers, false);
+        let (is_from_host, presence) = (!self.is_pooled(key.tuple), self.find_presence(key));
+        let hop = PoolHop::default();
+        let packet =
+            PoolPacket { bytes, received_at, is_stream: false, hop, presence, is_gso: true };
+        !connector.pass_packet(get_time(), packet, is_from_host)
     }
 
     pub(super) fn answer_lookup(&mut self, edge: &mut impl Edge, request: LookupRequest) {

@@ -87,10 +87,6 @@ impl TcpProxy {
         }
     }
 
-    pub(super) fn has_routed_ports(&self) -> bool {
-        !self.routed_ports.is_empty()
-    }
-
     /// Whether a packet, or the one that an ICMP error quotes, belongs to a proxied connection.
     pub(super) fn is_proxied(&self, PacketHeaders { protocol, tuple, .. }: &PacketHeaders) -> bool {
         let is_routed = |range: &PortRange| {
@@ -136,7 +132,7 @@ impl TcpProxy {
                     raw.inject_packet(&syn);
                     self.listeners.set_dscp(0);
                 }
-                Answer::Reset(reset) => tun.write_packet(&reset),
+                Answer::Reset(reset) => tun.write_packet(reset.into(), 0),
                 Answer::Icmp { sender, syn, error } => raw.report_packet(sender, &syn, error),
             }
         }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use etherparse::{IpHeaders, IpNumber, IpSlice, LaxIpSlice, PacketBuilder, TcpSlice};
+use etherparse::{IpNumber, IpSlice, LaxIpSlice, PacketBuilder, TcpSlice};
 use nestgate_wire::FlowTuple;
 use serde::{Deserialize, Serialize};
 
@@ -76,28 +76,6 @@ pub(super) fn build_reset(tuple: FlowTuple, syn: Syn) -> Option<Vec<u8>> {
     Some(packet)
 }
 
-/// Does what a network card does with a TCP packet above `mtu`, which a TUN device's offload permits.
-pub(super) fn split_segment(packet: &[u8], mtu: usize) -> Option<Vec<Vec<u8>>> {
-    if packet.len() <= mtu {
-        return Some(vec![packet.to_vec()]);
-    }
-    let (ip, transport) = IpHeaders::from_slice(packet).ok()?;
-    let tcp = TcpSlice::from_slice(transport.payload).ok()?;
-    let payload = tcp.payload();
-    let max_length = mtu.checked_sub(packet.len() - payload.len()).filter(|length| *length > 0)?;
-    let build_segment = |(offset, part): (usize, &[u8])| {
-        let (mut header, is_last) = (tcp.to_header(), offset + part.len() == payload.len());
-        header.sequence_number = header.sequence_number.wrapping_add(offset as u32);
-        header.cwr &= offset == 0;
-        header.fin &= is_last;
-        header.psh &= is_last;
-        let mut segment = Vec::with_capacity(mtu);
-        PacketBuilder::ip(ip.clone()).tcp_header(header).write(&mut segment, part).ok()?;
-        Some(segment)
-    };
-    (0..).step_by(max_length).zip(payload.chunks(max_length)).map(build_segment).collect()
-}
-
 /// The addresses of a TCP packet, which may be truncated after its ports.
 fn parse_tuple(packet: &[u8]) -> Option<FlowTuple> {
     let (ip, _) = LaxIpSlice::from_slice(packet).ok()?;
@@ -106,24 +84,4 @@ fn parse_tuple(packet: &[u8]) -> Option<FlowTuple> {
         source: SocketAddr::new(ip.source_addr(), u16::from_be_bytes(source)),
         destination: SocketAddr::new(ip.destination_addr(), u16::from_be_bytes(destination)),
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn large_segment_is_split_with_its_fin_at_the_end() {
-        let build_segment = |sequence_number, payload: &[u8], has_fin| {
-            let builder = PacketBuilder::ipv4([10, 0, 0, 1], [10, 1, 0, 1], HOP_LIMIT);
-            let builder = builder.tcp(1, 2, sequence_number, 100).ack(9);
-            let mut packet = Vec::new();
-            if has_fin { builder.fin() } else { builder }.write(&mut packet, payload).unwrap();
-            packet
-        };
-        let packet = build_segment(u32::MAX, b"abcde", true);
-        let expected = vec![build_segment(u32::MAX, b"abc", false), build_segment(2, b"de", true)];
-        assert_eq!(split_segment(&packet, 43), Some(expected));
-        assert_eq!(split_segment(&packet, 40), None);
-    }
 }

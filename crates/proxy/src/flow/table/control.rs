@@ -113,9 +113,9 @@ impl FlowTable {
             ControlMessage::RoutedOpening(opening) => {
                 self.events.push_back(SessionEvent::RoutedOpened(opening))
             }
-            ControlMessage::DatagramError(packet) => {
-                self.events.push_back(SessionEvent::Routed(packet.into()))
-            }
+            ControlMessage::DatagramError(packet) => self
+                .events
+                .push_back(SessionEvent::Routed { packet: packet.into(), segment_size: 0 }),
         }
         Ok(())
     }

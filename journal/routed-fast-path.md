@@ -1,0 +1,45 @@
+# Routed packets: offloads, batches and taps
+
+## Problem
+
+Routed TCP reached a quarter of wireguard-go's rate, and HTTP/3 half. Each packet took one system call, one flow lookup, one QUIC
+packet and one turn of its session, and the write to the TUN device was 46% of a shop's samples. One `routed_tcp_ports` entry turned
+a connector's offload off, because the routed path could not take a packet above the MTU. SYNs shared the device's only queue with
+bulk ([the bug](bug-routed-flood-delays-payments.md)).
+
+## A GSO packet stays whole
+
+| option | verdict |
+| --- | --- |
+| `tun-rs`, whose `gso_split` and `handle_gro` are a port of wireguard-go's | Read, not used. It splits only into single packets, and the queue must split off any number of segments. It belongs to a device crate, and the queue is sans-I/O. `etherparse` parses and sums |
+| Split after the read and join before the write, as wireguard-go does | Kept for slow and lossy paths, and for release 0.2.1. Each segment pays two checksums and a QUIC packet |
+| Large packets whose segments wait for the pacer, as those of streams do | Not built. A half-sent packet would have to survive policy changes and handovers, and would hold back sparse flows |
+| **A batch of at most the pacer's present burst** | Chosen. It leaves at once, so it delays voice exactly as its segments would. A slow link has bursts under four segments, and keeps single packets, their fairness and their marks |
+
+A batch of `k` segments is lost whole, so `k p <= 1%` limits it, as it does [large packets](large-packets.md). A path's loss covers
+only its uplink, so batches also get receipts, and a lost one halves the next. CoDel drops one segment of a GSO packet.
+
+Only a known flow that this worker owns takes a GSO packet. Any other is split, and its segments take the old path, which holds,
+passes and refuses them. So lookups, held packets and older members of a pool never see one.
+
+The join verifies the checksums of single segments, because the kernel then computes new ones. A test that flips every bit found
+that `etherparse` accepts an IPv6 payload length of 0, which the join would have repaired.
+
+Release 0.2.1 would read a GSO packet of UDP as one datagram. A worker therefore turns the offloads off and empties the device
+before it hands over.
+
+## Queues
+
+| option | verdict |
+| --- | --- |
+| A multi-queue device | An inherited device cannot gain the flag. Steering needs `CAP_BPF`, or `skbedit`, which not all kernels have |
+| A second device | It needs routes, rules, their restoration, and a handover in both directions |
+| Reading ahead into the queues of the classes | Tried earlier. It fails when the worker cannot keep up with the reads |
+| **Packet sockets on the device** | Chosen. They get a copy before the device's queue, and leave no state in the kernel |
+
+The worker must skip exactly the originals that a tap has copied, so one list of terms gives both the BPF program and the worker's
+test. After a change of the filter it skips nothing until the device has been empty: TCP tolerates duplicates, and a lost SYN costs
+a second. UDP does not tolerate them, so it has no tap.
+
+A first version read the device in the first iteration after an upgrade, before the inherited policy was in force, and refused 16
+of 2,654 connections (`review-7`).
