@@ -38,9 +38,9 @@ pub trait Gateway: Any {
         batch.split_packets(segment_size).for_each(|packet| self.handle_packet(now, packet));
     }
 
-    /// Announces a packet that [`handle_packet`](Self::handle_packet) will get soon, so that the
-    /// cache misses of a batch overlap. It has no other effect, and a driver may omit it.
-    fn prefetch_state(&self, _packet: &[u8]) {}
+    /// Announces a packet that [`handle_packet`](Self::handle_packet) will get soon, so that its cache
+    /// misses overlap with other work. It has no other effect, and a driver may omit it.
+    fn prefetch_state(&self, _packet: &[u8], _stage: PrefetchStage) {}
 
     /// Reports an ICMP port-unreachable error for a packet sent to `remote`. A hub uses it to
     /// distinguish an exited connector from a paused one.
@@ -98,6 +98,11 @@ pub trait Gateway: Any {
     /// streams that are open after `timeout`; hubs and shops have shorter limits of their own.
     fn start_drain(&mut self, now: Timestamp, timeout: Duration);
 
+    /// The number of shops that a hub or a connector serves.
+    fn count_shops(&self) -> usize {
+        0
+    }
+
     /// The number of real-time packets that the tunnels have received. By its changes the driver
     /// knows which packets' residence time to measure.
     fn get_realtime_packet_count(&self) -> u64 {
@@ -113,6 +118,15 @@ impl dyn Gateway {
     pub fn downcast_mut<Role: Gateway>(&mut self) -> Option<&mut Role> {
         (self as &mut dyn Any).downcast_mut()
     }
+}
+
+/// What [`Gateway::prefetch_state`] fetches. A packet passes both stages in this order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PrefetchStage {
+    /// The record of the packet's sender.
+    Peer,
+    /// What that record points to.
+    Path,
 }
 
 /// A UDP payload from a tunnel socket.

@@ -392,6 +392,10 @@ impl Gateway for Connector {
         self.maintenance_at = now;
     }
 
+    fn count_shops(&self) -> usize {
+        self.sessions.peers.len()
+    }
+
     fn get_realtime_packet_count(&self) -> u64 {
         self.sessions.realtime_packet_count
     }

@@ -36,7 +36,8 @@ use crate::overload::{LegLimiter, WorkerDelay};
 use crate::policy_agent::{PolicyAgent, PolicyDownload};
 use crate::shares::PathShares;
 use crate::{
-    Event, Gateway, HubSettings, ReceivedPacket, Status, StoreEvent, Transmit, TunnelStatus,
+    Event, Gateway, HubSettings, PrefetchStage, ReceivedPacket, Status, StoreEvent, Transmit,
+    TunnelStatus,
 };
 
 /// The time between two announcements of one change.
@@ -84,14 +85,21 @@ pub struct Hub {
     drops: DropCounters,
     realtime_packet_count: u64,
     worker_delay: WorkerDelay,
+    /// The shops and paths of one batch from a connector; empty between batches.
+    recipients: Vec<(usize, usize)>,
 }
 
+/// The fields up to `query` are in the order in which uploads, downloads and signals need them.
 #[derive(Default)]
+#[repr(C)]
 struct ShopState {
-    /// The latest query.
-    query: Query,
+    received_at: Timestamp,
+    shares: PathShares,
+    signal_filters: [SignalFilter; MAX_PATHS],
     /// What the latest query that had an uplink at each index said about it.
     known_uplinks: [Option<Uplink>; MAX_PATHS],
+    /// The latest query.
+    query: Query,
     answer_count: u32,
     /// The connectors with which the previous tunnel's run had a session, and the invitations left.
     previous_sessions: Vec<(GatewayId, u8)>,
@@ -103,11 +111,7 @@ struct ShopState {
     site_order_due_until: Timestamp,
     confirmation: Option<Confirmation>,
     download: PolicyDownload,
-    shares: PathShares,
-    signal_filters: [SignalFilter; MAX_PATHS],
-    /// Boxed, to keep it out of the cache lines that relaying reads.
     monitor: Box<ShopMonitor>,
-    received_at: Timestamp,
 }
 
 /// The progress of the read that lets a starting shop act on a policy.
@@ -173,6 +177,7 @@ impl Hub {
             drops: DropCounters::default(),
             realtime_packet_count: 0,
             worker_delay: WorkerDelay::default(),
+            recipients: Vec::new(),
         }
     }
 
@@ -180,37 +185,24 @@ impl Hub {
         self.policy.get_policy().is_some() && self.policy.roster.is_some()
     }
 
-    fn receive_packet(
+    /// Takes a packet that is not from an established tunnel.
+    fn receive_handshake_packet(
         &mut self,
         now: Timestamp,
         received: ReceivedPacket<'_>,
-        admission: Result<(), DropCause>,
     ) -> Result<(), DropCause> {
-        let packet = Packet::parse(received.bytes)?;
-        if let Packet::Data(header) = packet
-            && let Some(index) = self.connectors.table.find_by_key_index(header.key_index)
-        {
-            return self.receive_from_connector(now, index, header, received, admission);
-        }
-        admission?;
-        let header = match packet {
+        self.worker_delay.admit_packet(now, &received)?;
+        match Packet::parse(received.bytes)? {
             Packet::Initiation { checksum, cookie, message } => {
-                return self.acceptor.handle_initiation(
-                    now,
-                    received.get_source(),
-                    checksum,
-                    cookie,
-                    message,
-                );
+                let source = received.get_source();
+                self.acceptor.handle_initiation(now, source, checksum, cookie, message)
             }
-            Packet::Response { .. } | Packet::Cookie { .. } => return Err(DropCause::Malformed),
-            Packet::Data(header) => header,
-        };
-        if let Some(index) = self.shops.find_by_key_index(header.key_index) {
-            self.receive_from_shop(now, index, header, received)
-        } else {
-            self.confirm_keys(now, header, received.bytes)?;
-            self.receive_packet(now, received, admission)
+            Packet::Response { .. } | Packet::Cookie { .. } => Err(DropCause::Malformed),
+            Packet::Data(header) => {
+                self.confirm_keys(now, header, received.bytes)?;
+                self.handle_packet(now, received);
+                Ok(())
+            }
         }
     }
 
@@ -357,18 +349,18 @@ impl Hub {
 
 impl Gateway for Hub {
     fn handle_packet(&mut self, now: Timestamp, packet: ReceivedPacket<'_>) {
-        let admission = self.worker_delay.admit_packet(now, &packet);
-        if let Err(cause) = self.receive_packet(now, packet, admission) {
-            self.drops.record(cause);
+        match packet.bytes.len() {
+            0 => self.drops.record(DropCause::Malformed),
+            length => self.receive_batch(now, packet, length),
         }
     }
 
-    fn prefetch_state(&self, packet: &[u8]) {
-        if let Ok(Packet::Data(header)) = Packet::parse(packet)
-            && let Some(index) = self.shops.find_by_key_index(header.key_index)
-        {
-            self.shops.peers[index].tunnel.prefetch_receive_state(header);
-        }
+    fn handle_batch(&mut self, now: Timestamp, batch: ReceivedPacket<'_>, segment_size: usize) {
+        self.receive_batch(now, batch, segment_size);
+    }
+
+    fn prefetch_state(&self, packet: &[u8], stage: PrefetchStage) {
+        self.prefetch_sender(packet, stage);
     }
 
     fn handle_port_unreachable(&mut self, now: Timestamp, remote: SocketAddr) {
@@ -489,6 +481,10 @@ impl Gateway for Hub {
             self.active_at = Some(now);
             self.schedule_announcements(now, |_, _| true);
         }
+    }
+
+    fn count_shops(&self) -> usize {
+        self.shops.peers.len()
     }
 
     fn get_realtime_packet_count(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! The unreliable messages between a hub and its shops and connectors. Senders repeat what matters.
 
+use std::cell::RefCell;
 use std::time::Duration;
 
 use nestgate_cluster::SiteOrder;
@@ -324,18 +325,28 @@ impl Message {
 
     /// Queues the message on `path`. Like any loss, a full queue is repaired by repetition.
     pub(crate) fn send_on(&self, path: &mut Path) {
-        let mut bytes = Vec::with_capacity(96);
-        encode_message(self, &mut bytes);
-        if bytes.len() > MAX_INNER_PACKET || path.send_message(&bytes).is_err() {
-            tracing::debug!(length = bytes.len(), "dropped a tunnel message");
-        }
+        self.use_encoding(|bytes| {
+            if bytes.len() > MAX_INNER_PACKET || path.send_message(bytes).is_err() {
+                tracing::debug!(length = bytes.len(), "dropped a tunnel message");
+            }
+        });
     }
 
     /// Like [`send_on`](Self::send_on), but causes no packet of its own.
     pub(crate) fn piggyback_on(&self, path: &mut Path) {
-        let mut bytes = Vec::with_capacity(32);
-        encode_message(self, &mut bytes);
-        _ = path.piggyback_message(&bytes);
+        self.use_encoding(|bytes| _ = path.piggyback_message(bytes));
+    }
+
+    fn use_encoding(&self, use_bytes: impl FnOnce(&[u8])) {
+        thread_local! {
+            /// A new allocation would not be in the cache.
+            static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+        }
+        BUFFER.with_borrow_mut(|buffer| {
+            buffer.clear();
+            encode_message(self, buffer);
+            use_bytes(buffer);
+        });
     }
 
     /// Queues the message on the path that the tunnel prefers, or on all if none works.

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use nestgate_wire::frame::RELAY_OVERHEAD;
-use nestgate_wire::{Class, GatewayId, MAX_PATHS, PathSignal, Timestamp};
+use nestgate_wire::{Class, GatewayId, MAX_PATHS, PathSignal, Timestamp, prefetch_value};
 
 /// A session claims a share of a path for this long after it sent video or bulk on it.
 const CLAIM_DURATION: Duration = Duration::from_secs(1);
@@ -32,6 +32,10 @@ impl PathShares {
                 });
             }
         }
+    }
+
+    pub(crate) fn prefetch_state(&self) {
+        prefetch_value(&self.0[..]);
     }
 
     pub(crate) fn record_packet(

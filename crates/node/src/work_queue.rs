@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::ops::ControlFlow;
 
-use nestgate_wire::Timestamp;
+use nestgate_wire::{Timestamp, prefetch_value};
 
 /// Peers are slab indexes. A removed peer may still be returned, and is then ignored.
 #[derive(Default)]
@@ -30,6 +30,10 @@ impl WorkQueue {
         if !std::mem::replace(&mut self.get_entry(index).is_ready, true) {
             self.ready.push_back(index);
         }
+    }
+
+    pub(crate) fn prefetch_entry(&self, index: usize) {
+        self.entries.get(index).into_iter().for_each(prefetch_value);
     }
 
     /// Makes a peer ready at `timer` or earlier.

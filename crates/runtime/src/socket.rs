@@ -18,7 +18,7 @@ use libc::c_int;
 use socket2::{Domain, Protocol, Socket, Type};
 
 pub(crate) use self::batch::{
-    Message, ReceiveBatch, SEND_BATCH_SIZE, receive_error, send_messages,
+    Message, ReceiveBatch, Received, SEND_BATCH_SIZE, receive_error, send_messages,
 };
 pub(crate) use self::deadline::create_deadline_timer;
 pub use self::deadline::{Datagram, send_before};

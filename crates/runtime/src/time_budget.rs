@@ -7,6 +7,7 @@ use nestgate_wire::Timestamp;
 use nix::time::ClockId;
 
 use crate::clock::{get_time, read_clock};
+use crate::cpu_quota::get_cpu_quota;
 
 /// The time between two reads of the thread's CPU clock: a fifth of the least quota that Linux
 /// accepts. A read takes 0.1% of it.
@@ -30,8 +31,11 @@ impl TimeBudget {
     /// Returns the time, if another unit of work may start.
     pub(crate) fn start_unit(&mut self) -> Option<Timestamp> {
         let mut now = get_time();
-        if self.end.is_some() && now - CHARGED_AT.get() >= CHARGE_INTERVAL {
-            // This makes the kernel charge the CPU quota of the control group, if there is one. At
+        if self.end.is_some()
+            && get_cpu_quota().is_some()
+            && now - CHARGED_AT.get() >= CHARGE_INTERVAL
+        {
+            // This makes the kernel charge the CPU quota of the control group. At
             // the next timer tick, the thread could be 4 ms in debt, and would stop for many periods.
             read_clock(ClockId::CLOCK_THREAD_CPUTIME_ID);
             now = get_time();

@@ -143,7 +143,26 @@ impl TunnelSockets {
     /// Records that every socket without an event was empty in a poll that started at `polled_at`.
     pub(crate) fn record_poll(&mut self, polled_at: Timestamp) {
         let queues = self.endpoints.iter_mut().flat_map(|endpoint| &mut endpoint.queues);
-        queues.for_each(|queue| queue.record_poll(polled_at, &self.receiver.wall_clock));
+        for queue in queues {
+            queue.poll_ring();
+            queue.record_poll(polled_at, &self.receiver.wall_clock);
+        }
+    }
+
+    /// Returns whether there is input. Otherwise, the next packet causes an event.
+    pub(crate) fn prepare_wait(&mut self) -> bool {
+        // While packets keep arriving, the kernel signals none.
+        [false, true].into_iter().any(|needs_signal| {
+            for queue in self.endpoints.iter_mut().flat_map(|endpoint| &mut endpoint.queues) {
+                queue
+                    .ring
+                    .iter_mut()
+                    .filter(|_| needs_signal)
+                    .for_each(ReceiveRing::request_signal);
+                queue.poll_ring();
+            }
+            self.has_input()
+        })
     }
 
     /// The datagrams and GRO batches that the kernel has dropped because a queue was full.

@@ -225,6 +225,7 @@ impl EventLoop {
                 self.tunnels.check_interfaces();
                 self.tunnels.tls.run_maintenance(gateway);
                 applications.handle_tick(gateway);
+                //TMP self.moderator.set_shop_count(gateway.count_shops());
             }
             if is_stopping {
                 applications.reset_flows(gateway);
@@ -292,7 +293,7 @@ impl EventLoop {
         let now = get_time();
         let is_busy = std::mem::take(&mut self.needs_iteration)
             || deadline <= now
-            || self.tunnels.has_input();
+            || self.tunnels.prepare_wait();
         if !is_busy {
             self.timer.arm(now, deadline, self.moderator.is_loaded())?;
         }

@@ -29,4 +29,4 @@ pub use kind::TunnelKind;
 pub use path::{Batch, MAX_LOSS_BURST, Path};
 pub use pause::MAX_NORMAL_PAUSE;
 pub use selector::{PathRules, PathSelector};
-pub use tunnel::{Received, SATURATION_NOTICE_INTERVAL, Tunnel};
+pub use tunnel::{OpenedPacket, Received, SATURATION_NOTICE_INTERVAL, Tunnel};

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use nestgate_wire::{PathState, Timestamp};
+use nestgate_wire::{PathState, Timestamp, prefetch_value};
 
 use crate::pause::MAX_NORMAL_PAUSE;
 use crate::receiver::MAX_FEEDBACK_DELAY;
@@ -111,6 +111,20 @@ impl Liveness {
             is_throttled: false,
             has_deferred_ping: false,
         }
+    }
+
+    /// Prefetches what [`record_received`](Self::record_received) writes.
+    pub(crate) fn prefetch_receive_time(&self) {
+        prefetch_value(&self.received_at);
+    }
+
+    /// Prefetches the entries that sending and feedback read.
+    pub(crate) fn prefetch_entries(&self) {
+        self.outstanding
+            .front()
+            .into_iter()
+            .chain(self.outstanding.back())
+            .for_each(prefetch_value);
     }
 
     /// Whether this end dialed the hub.

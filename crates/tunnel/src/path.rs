@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use nestgate_wire::frame::{Feedback, Frame, RELAY_HEADER_LENGTH, RelayHeader, Token};
 use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, Packet, Priority};
-use nestgate_wire::{DropCause, PathSignal, Timestamp, prefetch_value};
+use nestgate_wire::{DropCause, PathSignal, Timestamp, prefetch_span};
 
 use self::validation::{CHALLENGE_SIZE, Validation};
 use crate::address::PathAddress;
@@ -70,49 +70,53 @@ enum PacketKind {
     PartlyEncrypted,
 }
 
-/// One path of a tunnel.
+/// One path of a tunnel. Its fields are in three ranges, which receiving, sending and feedback use.
+#[repr(C, align(64))]
 pub struct Path {
-    /// Whether messages avoid this path while another one works.
-    pub is_metered: bool,
-    index: usize,
-    kind: TunnelKind,
+    /// One per priority, because any number of elastic packets can wait behind an urgent one.
+    pub(crate) replay: [ReplayWindow; 2],
+    arrivals: ArrivalFilter,
+    received_bytes: u64,
+    received_packet_count: u64,
+    /// The incoming packets that outages have lost, and the sequence number that ended the latest.
+    outage_packet_count: u64,
+    resumed_sequence: u64,
+    gaps: OpenGaps,
+    pub(crate) collector: FeedbackCollector,
     address: PathAddress,
     /// Present until the peer has proved that it receives at `address`.
     validation: Option<Box<Validation>>,
-    /// One per priority, because any number of elastic packets can wait behind an urgent one.
-    pub(crate) replay: [ReplayWindow; 2],
-    gaps: OpenGaps,
-    pub(crate) collector: FeedbackCollector,
-    pub(crate) fragments: FragmentBuffer,
-    arrivals: ArrivalFilter,
-    estimator: Estimator,
-    liveness: Liveness,
-    mtu: MtuSearch,
-    segmentation: SegmentationMonitor,
-    queues: ClassQueues,
     /// When the queued frames of each priority must leave.
     send_at: [Timestamp; 2],
     /// The first timer of `liveness` and `mtu`, so that a packet need not read their state.
     check_at: Timestamp,
+    realtime_until: Timestamp,
+
+    /// Whether messages avoid this path while another one works.
+    pub is_metered: bool,
+    kind: TunnelKind,
+    /// Whether a queued urgent frame needs feedback. Every elastic one does.
+    is_eliciting: bool,
+    /// Whether an inner packet has been queued; on a metered path, one that nearly fills a packet.
+    can_raise_mtu: bool,
+    index: usize,
+    queues: ClassQueues,
     pub(crate) sent_sequence: u64,
+    sent_bytes: u64,
+    probe_size: Option<usize>,
+    segmentation: SegmentationMonitor,
+    liveness: Liveness,
+    mtu: MtuSearch,
+
     reported_sequence: u64,
     reported_packet_count: u32,
     /// The reported sequence number at which that count last rose.
     counted_sequence: u64,
     /// The newest packet whose report can have the losses of the latest outage.
     outage_sequence: u64,
-    /// Whether a queued urgent frame needs feedback. Every elastic one does.
-    is_eliciting: bool,
-    /// Whether an inner packet has been queued; on a metered path, one that nearly fills a packet.
-    can_raise_mtu: bool,
-    probe_size: Option<usize>,
-    realtime_until: Timestamp,
-    sent_bytes: u64,
-    received_bytes: u64,
-    received_packet_count: u64,
-    /// The incoming packets that outages have lost, and the sequence number that ended the latest.
-    outage_packet_count: u64,
-    resumed_sequence: u64,
+    estimator: Estimator,
+
+    pub(crate) fragments: FragmentBuffer,
 }
 
 impl Path {
@@ -304,6 +308,7 @@ impl Path {
         packet: &[u8],
     ) -> Result<(), DropCause> {
         self.record_relay(now, header);
+        self.liveness.prefetch_entries();
         let needs_mtu = !self.is_metered || 4 * packet.len() > 3 * self.get_frame_capacity();
         if needs_mtu && !std::mem::replace(&mut self.can_raise_mtu, true) {
             self.update_check_time();
@@ -335,22 +340,19 @@ impl Path {
         }
     }
 
-    /// Prefetches what every received packet reads or writes.
-    pub(crate) fn prefetch_receive_state(&self) {
-        prefetch_value(&self.address);
-        prefetch_value(&self.collector);
-        prefetch_value(&self.arrivals);
-        prefetch_value(&self.liveness);
-        prefetch_value(&self.send_at);
-        prefetch_value(&self.received_packet_count);
+    /// Prefetches what a received packet of `priority` reads or writes. An urgent one has feedback.
+    pub(crate) fn prefetch_receive_state(&self, priority: Priority) {
+        if priority == Priority::Urgent {
+            prefetch_span(&self.replay, &self.estimator);
+        } else {
+            prefetch_span(&self.replay, &self.realtime_until);
+            self.liveness.prefetch_receive_time();
+        }
     }
 
     /// Prefetches what queueing and sending a frame reads or writes.
     pub(crate) fn prefetch_send_state(&self) {
-        self.prefetch_receive_state();
-        prefetch_value(&self.queues);
-        prefetch_value(&self.mtu);
-        prefetch_value(&self.is_eliciting);
+        prefetch_span(&self.gaps, &self.mtu);
     }
 
     pub(crate) fn set_address(&mut self, address: PathAddress) {
@@ -474,7 +476,7 @@ impl Path {
             return false;
         }
         let previous_sequence = std::mem::replace(&mut self.reported_sequence, sequence);
-        prefetch_value(&self.estimator);
+        self.liveness.prefetch_entries();
         let lost_probe_count = self.mtu.count_lost_probes(sequence, feedback.max_size.into());
         let packet_count = feedback.packet_count.wrapping_add(lost_probe_count);
         self.estimator.handle_feedback(now, Feedback { packet_count, ..feedback }, delay);
@@ -655,7 +657,7 @@ impl Path {
             self.update_check_time();
         }
         let lengths = plan.get_lengths();
-        for (index, &length) in lengths.iter().enumerate() {
+        for (index, length) in lengths.iter().copied().map(usize::from).enumerate() {
             let size =
                 if index + 1 < lengths.len() { segment_size } else { length + DATA_OVERHEAD };
             let kind = match (priority, self.kind) {

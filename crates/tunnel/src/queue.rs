@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use nestgate_wire::frame::{
-    FRAGMENT_HEADER_LENGTH, FragmentHeader, Frame, HALF_HEADER_LENGTH, RelayHeader,
+    FRAGMENT_HEADER_LENGTH, FragmentHeader, Frame, HALF_HEADER_LENGTH, RelayHeader, split_relay,
 };
 use nestgate_wire::packet::{MAX_BATCH_PACKETS, Priority};
 use nestgate_wire::{Class, DropCause, prefetch_value};
@@ -75,14 +75,14 @@ struct FrameQueue {
 
 /// The frame bytes of each packet of a batch.
 pub(crate) struct BatchPlan {
-    lengths: [usize; MAX_BATCH_PACKETS],
+    lengths: [u16; MAX_BATCH_PACKETS],
     packet_count: usize,
     /// Every packet but the last is padded to this.
     pub(crate) longest: usize,
 }
 
 impl BatchPlan {
-    pub(crate) fn get_lengths(&self) -> &[usize] {
+    pub(crate) fn get_lengths(&self) -> &[u16] {
         &self.lengths[..self.packet_count]
     }
 }
@@ -169,7 +169,7 @@ impl ClassQueues {
             {
                 break;
             }
-            plan.lengths[plan.packet_count] = length;
+            plan.lengths[plan.packet_count] = length as u16;
             plan.packet_count += 1;
             plan.longest = plan.longest.max(length);
             shortest = shortest.min(length);
@@ -182,9 +182,8 @@ impl ClassQueues {
         let [_, elastic @ .., _] = &self.queues;
         let next = elastic.iter().flatten().next();
         next.is_some_and(|queue| {
-            let frame = Frame::parse(&mut &queue.bytes[queue.sent_bytes..]);
             usize::from(queue.lengths[queue.sent_frames]) == length
-                && matches!(frame, Ok(Some(Frame::Relay(..))))
+                && split_relay(&queue.bytes[queue.sent_bytes..]).is_some()
         })
     }
 

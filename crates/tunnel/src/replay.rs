@@ -1,7 +1,5 @@
 //! The replay window of one path (the bitmap ring of RFC 6479).
 
-use nestgate_wire::prefetch_value;
-
 const WORD_COUNT: u64 = 64;
 /// How far behind the highest sequence number a packet is still accepted.
 const WINDOW_LENGTH: u64 = (WORD_COUNT - 1) * 64;
@@ -9,37 +7,42 @@ const WINDOW_LENGTH: u64 = (WORD_COUNT - 1) * 64;
 /// The sequence numbers received on one path. They start at 1.
 pub(crate) struct ReplayWindow {
     highest: u64,
-    words: [u64; WORD_COUNT as usize],
+    /// The word of `highest`, so that a packet in order does not touch `words`.
+    newest_word: u64,
+    words: Box<[u64; WORD_COUNT as usize]>,
 }
 
 impl ReplayWindow {
     pub(crate) fn new() -> Self {
-        Self { highest: 0, words: [0; WORD_COUNT as usize] }
+        Self { highest: 0, newest_word: 0, words: Box::new([0; WORD_COUNT as usize]) }
     }
 
     pub(crate) fn get_highest(&self) -> u64 {
         self.highest
     }
 
-    pub(crate) fn prefetch_word(&self, sequence: u32) {
-        prefetch_value(&self.highest);
-        prefetch_value(&self.words[(u64::from(sequence) / 64 % WORD_COUNT) as usize]);
-    }
-
     /// Whether `sequence` is inside the window and has not been inserted.
     pub(crate) fn is_new(&self, sequence: u64) -> bool {
+        let get_word = || match sequence / 64 {
+            word if word == self.highest / 64 => self.newest_word,
+            word => self.words[(word % WORD_COUNT) as usize],
+        };
         sequence > self.highest
-            || (self.highest - sequence < WINDOW_LENGTH
-                && self.words[(sequence / 64 % WORD_COUNT) as usize] >> (sequence % 64) & 1 == 0)
+            || (self.highest - sequence < WINDOW_LENGTH && get_word() >> (sequence % 64) & 1 == 0)
     }
 
     /// Records a new, authenticated sequence number.
     pub(crate) fn insert(&mut self, sequence: u64) {
-        for word in (self.highest / 64 + 1..=sequence / 64).take(WORD_COUNT as usize) {
-            self.words[(word % WORD_COUNT) as usize] = 0;
+        let (word, bit) = (sequence / 64, 1 << (sequence % 64));
+        for passed in (self.highest / 64..word).take(WORD_COUNT as usize + 1) {
+            self.words[(passed % WORD_COUNT) as usize] = std::mem::take(&mut self.newest_word);
         }
         self.highest = self.highest.max(sequence);
-        self.words[(sequence / 64 % WORD_COUNT) as usize] |= 1 << (sequence % 64);
+        if word == self.highest / 64 {
+            self.newest_word |= bit;
+        } else {
+            self.words[(word % WORD_COUNT) as usize] |= bit;
+        }
     }
 }
 

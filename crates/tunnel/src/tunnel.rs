@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nestgate_wire::frame::{Frame, RELAY_OVERHEAD, RelayHeader};
 use nestgate_wire::packet::{DataHeader, Priority};
-use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Role, Timestamp, prefetch_value};
+use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Role, Timestamp};
 
 use crate::address::PathAddress;
 use crate::arrival::Arrival;
@@ -30,6 +30,28 @@ pub enum Received<'a> {
     Signal(PathSignal),
 }
 
+/// An authenticated packet whose frames have not been handled.
+#[derive(Clone, Copy)]
+pub struct OpenedPacket<'a> {
+    path: usize,
+    frames: &'a [u8],
+    sent_micros: u32,
+    arrived_at: Timestamp,
+    delay: u32,
+}
+
+impl OpenedPacket<'_> {
+    /// The headers of its relay frames, for prefetching.
+    #[inline]
+    pub fn iter_relay_headers(&self) -> impl Iterator<Item = RelayHeader> {
+        let mut bytes = self.frames;
+        let frames = std::iter::from_fn(move || Frame::parse(&mut bytes).ok()?);
+        frames.filter_map(
+            |frame| if let Frame::Relay(header, _) = frame { Some(header) } else { None },
+        )
+    }
+}
+
 /// An encrypted, unreliable tunnel over up to [`MAX_PATHS`] paths.
 ///
 /// After input or queueing, and at [`poll_timeout`](Self::poll_timeout), call
@@ -38,8 +60,11 @@ pub struct Tunnel {
     kind: TunnelKind,
     keys: SessionKeys,
     /// Still opens the packets that were in flight during a rekey.
-    previous_keys: Option<SessionKeys>,
+    previous_keys: Option<Box<SessionKeys>>,
     paths: [Option<Box<Path>>; MAX_PATHS],
+    /// When each path next has work, so that a busy path's packets do not touch the idle ones. It is
+    /// `None` from a change of that path until it has nothing more to send.
+    timeouts: [Option<Timestamp>; MAX_PATHS],
     /// The timestamp of the peer's newest feedback.
     peer_micros: Option<u32>,
     /// Present while the hub is saturated: when its latest notice expires.
@@ -49,8 +74,16 @@ pub struct Tunnel {
 impl Tunnel {
     /// Creates a tunnel without paths.
     pub fn new(kind: TunnelKind, keys: SessionKeys) -> Self {
-        let paths = Default::default();
-        Self { kind, keys, previous_keys: None, paths, peer_micros: None, saturated_until: None }
+        let (paths, timeouts) = Default::default();
+        Self {
+            kind,
+            keys,
+            previous_keys: None,
+            paths,
+            timeouts,
+            peer_micros: None,
+            saturated_until: None,
+        }
     }
 
     /// What each side said in the latest handshake: the local and the remote parameters.
@@ -66,13 +99,15 @@ impl Tunnel {
 
     /// Sends with `keys` from now on, and returns the key index that is no longer accepted.
     pub fn rekey(&mut self, keys: SessionKeys) -> Option<u32> {
-        let retired = self.previous_keys.replace(std::mem::replace(&mut self.keys, keys));
+        let retired = self.previous_keys.replace(Box::new(std::mem::replace(&mut self.keys, keys)));
         retired.map(|keys| keys.local.key_index)
     }
 
     /// The key indexes that incoming packets may carry.
     pub fn get_key_indexes(&self) -> impl Iterator<Item = u32> {
-        std::iter::once(&self.keys).chain(&self.previous_keys).map(|keys| keys.local.key_index)
+        std::iter::once(&self.keys)
+            .chain(self.previous_keys.as_deref())
+            .map(|keys| keys.local.key_index)
     }
 
     /// The packets that both ends have sent, under all keys.
@@ -87,6 +122,7 @@ impl Tunnel {
         index: usize,
         address: PathAddress,
     ) -> &mut Path {
+        self.timeouts[index] = None;
         let path = self.paths[index]
             .get_or_insert_with(|| Box::new(Path::new(now, index, self.kind, address)));
         path.set_address(address);
@@ -114,8 +150,10 @@ impl Tunnel {
     }
 
     /// The path with `index`, for sending.
+    #[inline]
     pub fn get_path_mut(&mut self, index: usize) -> Option<&mut Path> {
-        self.paths.get_mut(index)?.as_deref_mut()
+        *self.timeouts.get_mut(index)? = None;
+        self.paths[index].as_deref_mut()
     }
 
     /// Every path with its index.
@@ -125,6 +163,7 @@ impl Tunnel {
 
     /// Every path with its index, for sending.
     pub fn iter_paths_mut(&mut self) -> impl Iterator<Item = (usize, &mut Path)> {
+        self.timeouts = Default::default();
         self.paths
             .iter_mut()
             .enumerate()
@@ -166,20 +205,15 @@ impl Tunnel {
         keys.receive.open(header, sequence, &mut packet.to_vec()).is_ok()
     }
 
-    /// Prefetches what [`handle_packet`](Self::handle_packet) needs for `header`.
+    /// Prefetches what [`handle_packet`](Self::handle_packet) needs for `header`, beyond `self`.
     pub fn prefetch_receive_state(&self, header: DataHeader) {
-        prefetch_value(&self.keys.local.key_index);
         self.keys.receive.prefetch_state();
-        if let Some(path) = self.get_path(header.path) {
-            path.replay[header.priority as usize].prefetch_word(header.sequence);
-            path.prefetch_receive_state();
-        }
+        self.get_path(header.path).inspect(|path| path.prefetch_receive_state(header.priority));
     }
 
-    /// Prefetches what sending on the path with `index` needs.
+    /// Prefetches what sending on the path with `index` needs, beyond `self`.
     pub fn prefetch_send_state(&self, index: usize) {
-        self.get_path(index).into_iter().for_each(Path::prefetch_send_state);
-        prefetch_value(&self.keys.remote.key_index);
+        self.get_path(index).inspect(|path| path.prefetch_send_state());
         self.keys.send.prefetch_state();
     }
 
@@ -193,10 +227,24 @@ impl Tunnel {
         header: DataHeader,
         source: Option<PathAddress>,
         packet: &mut [u8],
-        mut deliver: impl FnMut(Received<'_>),
+        deliver: impl FnMut(Received<'_>),
     ) -> Result<(), DropCause> {
+        let packet = self.open_packet(now, arrival, header, source, packet)?;
+        self.handle_frames(now, packet, deliver)
+    }
+
+    /// The first stage of [`handle_packet`](Self::handle_packet). All packets of a batch may pass it
+    /// before the first passes [`handle_frames`](Self::handle_frames).
+    pub fn open_packet<'a>(
+        &mut self,
+        now: Timestamp,
+        arrival: Arrival,
+        header: DataHeader,
+        source: Option<PathAddress>,
+        packet: &'a mut [u8],
+    ) -> Result<OpenedPacket<'a>, DropCause> {
         let keys = std::iter::once(&self.keys)
-            .chain(&self.previous_keys)
+            .chain(self.previous_keys.as_deref())
             .find(|keys| keys.local.key_index == header.key_index)
             .ok_or(DropCause::UnknownPeer)?;
         let path = self.get_path(header.path);
@@ -216,6 +264,18 @@ impl Tunnel {
         path.record_source(now, source, size);
         let (arrived_at, delay) =
             path.record_packet(now, arrival, (header.priority, sequence), sent_micros, size);
+        Ok(OpenedPacket { path: header.path, frames, sent_micros, arrived_at, delay })
+    }
+
+    /// The second stage of [`handle_packet`](Self::handle_packet).
+    pub fn handle_frames(
+        &mut self,
+        now: Timestamp,
+        packet: OpenedPacket<'_>,
+        mut deliver: impl FnMut(Received<'_>),
+    ) -> Result<(), DropCause> {
+        let OpenedPacket { path, frames, sent_micros, arrived_at, delay } = packet;
+        let path = self.get_path_mut(path).ok_or(DropCause::NoRoute)?;
         let mut has_feedback = false;
         let result = handle_frames(now, arrived_at, path, delay, frames, &mut |item| {
             has_feedback |= matches!(item, Received::Signal(_));
@@ -264,9 +324,10 @@ impl Tunnel {
         if self.saturated_until.is_some_and(|until| now >= until) {
             self.set_saturation(None);
         }
-        let new_states = self.paths.iter_mut().flatten().filter_map(|path| {
-            path.handle_timeout(now, self.peer_micros).then(|| path.get_liveness_state())
-        });
+        let new_states =
+            iter_due_paths(now, &mut self.paths, &mut self.timeouts).filter_map(|(path, _)| {
+                path.handle_timeout(now, self.peer_micros).then(|| path.get_liveness_state())
+            });
         let Some(worst_state) = new_states.max() else { return false };
         // An answer on another path is the evidence for a failure. A metered one is asked last.
         for (_, path) in self.iter_paths_mut().filter(|(_, path)| !path.is_suspect()) {
@@ -279,22 +340,40 @@ impl Tunnel {
 
     /// Appends the next batch to `buffer`.
     pub fn poll_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Batch> {
-        self.paths.iter_mut().flatten().find_map(|path| {
-            path.poll_transmit(now, Priority::Urgent, &self.keys, buffer)
-                .or_else(|| path.poll_transmit(now, Priority::Elastic, &self.keys, buffer))
+        iter_due_paths(now, &mut self.paths, &mut self.timeouts).find_map(|(path, timeout)| {
+            let batch = path
+                .poll_transmit(now, Priority::Urgent, &self.keys, buffer)
+                .or_else(|| path.poll_transmit(now, Priority::Elastic, &self.keys, buffer));
+            *timeout = batch.is_none().then(|| path.poll_timeout());
+            batch
         })
     }
 
     /// Like [`poll_transmit`](Self::poll_transmit), and leaves elastic frames to a later call.
     pub fn poll_urgent_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Batch> {
-        let mut paths = self.paths.iter_mut().flatten();
-        paths.find_map(|path| path.poll_transmit(now, Priority::Urgent, &self.keys, buffer))
+        iter_due_paths(now, &mut self.paths, &mut self.timeouts)
+            .find_map(|(path, _)| path.poll_transmit(now, Priority::Urgent, &self.keys, buffer))
     }
 
     /// When the next timer expires.
     pub fn poll_timeout(&self) -> Timestamp {
-        self.iter_paths().map(|(_, path)| path.poll_timeout()).min().unwrap_or(Timestamp::MAX)
+        let paths = self.iter_paths();
+        let timeouts =
+            paths.map(|(index, path)| self.timeouts[index].unwrap_or_else(|| path.poll_timeout()));
+        timeouts.min().unwrap_or(Timestamp::MAX)
     }
+}
+
+/// The paths that may have work at `now`, each with its entry of [`Tunnel::timeouts`], which is cleared.
+fn iter_due_paths<'a>(
+    now: Timestamp,
+    paths: &'a mut [Option<Box<Path>>],
+    timeouts: &'a mut [Option<Timestamp>],
+) -> impl Iterator<Item = (&'a mut Path, &'a mut Option<Timestamp>)> {
+    paths.iter_mut().zip(timeouts).filter_map(move |(path, timeout)| {
+        timeout.take_if(|timeout| *timeout <= now);
+        path.as_deref_mut().filter(|_| timeout.is_none()).map(|path| (path, timeout))
+    })
 }
 
 /// Returns whether one of `frames` is [`Frame::Saturated`].

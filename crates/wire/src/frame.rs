@@ -35,6 +35,7 @@ const CHALLENGE_RESPONSE: u8 = 8;
 const SATURATED: u8 = 9;
 /// The low six bits hold the deferrable flag, the real-time flag, the class and the path.
 const RELAY: u8 = 0x80;
+const LAST_RELAY: u8 = 0xbf;
 
 /// The random bytes of a challenge.
 pub type Token = [u8; 8];
@@ -124,11 +125,15 @@ pub struct Feedback {
 
 impl<'a> Frame<'a> {
     /// Removes the next frame from `bytes`.
+    #[inline]
     pub fn parse(bytes: &mut &'a [u8]) -> Result<Option<Self>, DropCause> {
-        if bytes.first().is_none_or(|&kind| kind == PADDING) {
-            return Ok(None);
-        }
-        let (frame, rest) = Self::split_frame(bytes).ok_or(DropCause::Malformed)?;
+        let frame = match **bytes {
+            [] | [PADDING, ..] => return Ok(None),
+            [RELAY..=LAST_RELAY, ..] => split_relay(bytes)
+                .map(|(header, payload, rest)| (Self::Relay(header, payload), rest)),
+            _ => Self::split_frame(bytes),
+        };
+        let (frame, rest) = frame.ok_or(DropCause::Malformed)?;
         *bytes = rest;
         Ok(Some(frame))
     }
@@ -197,17 +202,6 @@ impl<'a> Frame<'a> {
                 let header = FragmentHeader { id, index: kind - FIRST_HALF, count: 2 };
                 Some((Self::Fragment(header, payload), rest))
             }
-            [kind @ RELAY..=0xbf, a, b, c, d, ref rest @ ..] => {
-                let (payload, rest) = split_payload(rest)?;
-                let header = RelayHeader {
-                    peer: GatewayId(u32::from_be_bytes([a, b, c, d])),
-                    path: usize::from(kind & 3),
-                    class: Class::ALL[usize::from(kind >> 2 & 3)],
-                    realtime: kind & 0x10 != 0,
-                    deferrable: kind & 0x20 != 0,
-                };
-                Some((Self::Relay(header, payload), rest))
-            }
             [kind, ref rest @ ..] => {
                 let (payload, rest) = split_payload(rest)?;
                 let frame = match kind {
@@ -230,6 +224,23 @@ impl<'a> Frame<'a> {
     }
 }
 
+/// Returns the header and the payload of the relay frame at the start of `bytes`, and the bytes after
+/// it. Returns `None` for any other frame.
+#[inline]
+pub fn split_relay(bytes: &[u8]) -> Option<(RelayHeader, &[u8], &[u8])> {
+    let [kind @ RELAY..=LAST_RELAY, a, b, c, d, ref rest @ ..] = *bytes else { return None };
+    let (payload, rest) = split_payload(rest)?;
+    let header = RelayHeader {
+        peer: GatewayId(u32::from_be_bytes([a, b, c, d])),
+        path: usize::from(kind & 3),
+        class: Class::ALL[usize::from(kind >> 2 & 3)],
+        realtime: kind & 0x10 != 0,
+        deferrable: kind & 0x20 != 0,
+    };
+    Some((header, payload, rest))
+}
+
+#[inline]
 fn split_payload(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (length, rest) = bytes.split_first_chunk()?;
     let length = usize::from(u16::from_be_bytes(*length));

@@ -112,6 +112,7 @@ pub struct DataHeader {
 
 impl<'a> Packet<'a> {
     /// Parses a UDP payload.
+    #[inline]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, DropCause> {
         let packet = match *bytes {
             _ if bytes.len() > MAX_UDP_PAYLOAD => None,
@@ -139,6 +140,7 @@ impl<'a> Packet<'a> {
     }
 
     /// Appends a handshake packet, or the header of a data packet.
+    #[inline]
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         match *self {
             Self::Initiation { checksum, cookie, message } => {
@@ -160,9 +162,10 @@ impl<'a> Packet<'a> {
             Self::Data(header) => {
                 let flag = if header.is_partly_encrypted { PARTLY_ENCRYPTED } else { 0 };
                 let urgent = if header.priority == Priority::Urgent { URGENT } else { 0 };
-                buffer.push(DATA | urgent | flag | header.path as u8);
-                buffer.extend(header.key_index.to_be_bytes());
-                buffer.extend(header.sequence.to_be_bytes());
+                let mut bytes = [DATA | urgent | flag | header.path as u8; DATA_HEADER_LENGTH];
+                bytes[1..5].copy_from_slice(&header.key_index.to_be_bytes());
+                bytes[5..].copy_from_slice(&header.sequence.to_be_bytes());
+                buffer.extend_from_slice(&bytes);
             }
         }
     }

@@ -6,11 +6,17 @@ const CACHE_LINE_SIZE: usize = 64;
 /// on processors other than x86-64.
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<i8>();
-    let size = size_of_val(value);
+    prefetch_span(value, value);
+}
+
+/// Like [`prefetch_value`], for the fields from `first` to `last` of one `repr(C)` structure.
+#[inline]
+pub fn prefetch_span<First: ?Sized, Last: ?Sized>(first: &First, last: &Last) {
+    let start = std::ptr::from_ref(first).cast::<i8>();
+    let size = std::ptr::from_ref(last).addr() + size_of_val(last) - start.addr();
     (0..size.div_ceil(CACHE_LINE_SIZE))
         .for_each(|index| prefetch_line(start.wrapping_add(index * CACHE_LINE_SIZE)));
-    if size > align_of_val(value) {
+    if size > align_of_val(first) {
         prefetch_line(start.wrapping_add(size - 1));
     }
 }
@@ -19,9 +25,9 @@ pub fn prefetch_value<T: ?Sized>(value: &T) {
 #[expect(unsafe_code)]
 #[inline]
 fn prefetch_line(address: *const i8) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 processor has SSE, and a prefetch never faults.
-    unsafe { _mm_prefetch::<_MM_HINT_T1>(address) }
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(address) }
 }
 
 #[cfg(not(target_arch = "x86_64"))]

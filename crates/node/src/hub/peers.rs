@@ -12,11 +12,13 @@ use slab::Slab;
 use crate::Transmit;
 use crate::work_queue::WorkQueue;
 
+/// What relaying reads comes first.
+#[repr(C, align(64))]
 pub(crate) struct HubPeer<Key, State> {
-    pub(crate) key: Key,
-    pub(crate) name: String,
     pub(crate) tunnel: Tunnel,
+    pub(crate) key: Key,
     pub(crate) state: State,
+    pub(crate) name: String,
     /// When a run of the peer returned after another run had replaced it. Both were then alive.
     pub(super) key_conflict_at: Option<Timestamp>,
     replaced_run_id: Option<u64>,
@@ -24,10 +26,11 @@ pub(crate) struct HubPeer<Key, State> {
 
 /// The peers of one role.
 pub(crate) struct PeerTable<Key, State> {
-    pub(crate) peers: Slab<HubPeer<Key, State>>,
+    /// Boxed, so that finding a peer does not wait for its memory.
+    pub(crate) peers: Slab<Box<HubPeer<Key, State>>>,
     pub(crate) work_queue: WorkQueue,
-    indexes: FxHashMap<Key, usize>,
-    key_indexes: FxHashMap<u32, usize>,
+    indexes: FxHashMap<Key, u32>,
+    key_indexes: FxHashMap<u32, u32>,
     kind: TunnelKind,
 }
 
@@ -43,11 +46,11 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
     }
 
     pub(crate) fn find_index(&self, key: Key) -> Option<usize> {
-        self.indexes.get(&key).copied()
+        self.indexes.get(&key).map(|&index| index as usize)
     }
 
     pub(crate) fn find_by_key_index(&self, key_index: u32) -> Option<usize> {
-        self.key_indexes.get(&key_index).copied()
+        self.key_indexes.get(&key_index).map(|&index| index as usize)
     }
 
     pub(crate) fn get_tunnel(&self, key: Key) -> Option<&Tunnel> {
@@ -92,18 +95,18 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
                 replaced.into_iter().for_each(|index| self.remove(index));
                 tracing::debug!(peer = name, "tunnel established");
                 let tunnel = Tunnel::new(self.kind, keys);
-                self.peers.insert(HubPeer {
+                self.peers.insert(Box::new(HubPeer {
                     key,
                     name: name.to_owned(),
                     tunnel,
                     state: State::default(),
                     key_conflict_at: has_conflict.then_some(now).or(previous_conflict_at),
                     replaced_run_id,
-                })
+                }))
             }
         };
-        self.indexes.insert(key, index);
-        self.key_indexes.insert(key_index, index);
+        self.indexes.insert(key, index as u32);
+        self.key_indexes.insert(key_index, index as u32);
     }
 
     pub(crate) fn remove(&mut self, index: usize) {
@@ -131,7 +134,7 @@ impl<Key: Copy + Eq + Hash, State: Default> PeerTable<Key, State> {
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
         self.work_queue.poll_output(|index| {
-            let Some(HubPeer { tunnel, .. }) = self.peers.get_mut(index) else {
+            let Some(HubPeer { tunnel, .. }) = self.peers.get_mut(index).map(Box::as_mut) else {
                 return Continue(Timestamp::MAX);
             };
             let transmit = tunnel.poll_transmit(now, buffer).map(Transmit::from);

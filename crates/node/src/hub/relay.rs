@@ -2,24 +2,110 @@
 
 use std::time::Duration;
 
-use nestgate_tunnel::{Path, Received};
+use nestgate_tunnel::{OpenedPacket, Path, Received};
 use nestgate_wire::frame::RelayHeader;
-use nestgate_wire::packet::DataHeader;
-use nestgate_wire::{Class, DropCause, GatewayId, LinkKind, MAX_PATHS, PathSignal, Timestamp};
+use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, MAX_BATCH_PACKETS, Packet, Priority};
+use nestgate_wire::{
+    Class, DropCause, GatewayId, LinkKind, MAX_PATHS, PathSignal, Timestamp, prefetch_span,
+};
 
 use super::{ConnectorKey, ConnectorTable, Hub, ShopState};
 use crate::message::{DownlinkSignal, Message, Uplink};
-use crate::{ReceivedPacket, select_worker};
+use crate::{PrefetchStage, ReceivedPacket, select_worker};
 
 impl Hub {
-    pub(super) fn receive_from_shop(
+    /// Takes packets of `segment_size` bytes, of which only the last can be shorter.
+    pub(super) fn receive_batch(
+        &mut self,
+        now: Timestamp,
+        mut batch: ReceivedPacket<'_>,
+        segment_size: usize,
+    ) {
+        while !batch.bytes.is_empty() {
+            let mut headers = batch.bytes.chunks(segment_size).map(parse_data_header);
+            let header = headers.next().flatten();
+            let shop =
+                header.and_then(|it| Some((self.shops.find_by_key_index(it.key_index)?, it)));
+            let leg = header.filter(|_| shop.is_none()).and_then(|first| {
+                let index = self.connectors.table.find_by_key_index(first.key_index)?;
+                let is_similar = |other: &Option<DataHeader>| {
+                    other.is_some_and(|it| {
+                        (it.key_index, it.priority) == (first.key_index, first.priority)
+                    })
+                };
+                Some((
+                    index,
+                    1 + headers.take(MAX_BATCH_PACKETS - 1).take_while(is_similar).count(),
+                ))
+            });
+            let length = leg.map_or(1, |(_, packet_count)| packet_count) * segment_size;
+            let (bytes, rest) = batch.bytes.split_at_mut(length.min(batch.bytes.len()));
+            let packets = ReceivedPacket { bytes, ..batch };
+            let result = match (shop, leg) {
+                (Some((index, header)), _) => self.receive_from_shop(now, index, header, packets),
+                (_, Some((index, _))) => {
+                    self.receive_from_connector(now, index, packets, segment_size);
+                    Ok(())
+                }
+                (None, None) => self.receive_handshake_packet(now, packets),
+            };
+            result.unwrap_or_else(|cause| self.drops.record(cause));
+            batch.bytes = rest;
+        }
+    }
+
+    /// Prefetches the state of the shop that has sent `packet`.
+    pub(super) fn prefetch_sender(&self, packet: &[u8], stage: PrefetchStage) {
+        // The first packet of a batch has its header at the same position.
+        let Some(header) = packet.get(..DATA_OVERHEAD).and_then(parse_data_header) else { return };
+        let Some(index) = self.shops.find_by_key_index(header.key_index) else { return };
+        let shop = &self.shops.peers[index];
+        match (stage, header.priority) {
+            (PrefetchStage::Peer, Priority::Elastic) => {
+                prefetch_span(&shop.tunnel, &shop.state.received_at)
+            }
+            (PrefetchStage::Peer, Priority::Urgent) => {
+                prefetch_span(&shop.tunnel, &shop.state.query)
+            }
+            (PrefetchStage::Path, priority) => {
+                shop.tunnel.prefetch_receive_state(header);
+                self.shops.work_queue.prefetch_entry(index);
+                if priority == Priority::Urgent {
+                    shop.state.shares.prefetch_state();
+                }
+            }
+        }
+    }
+
+    /// Prefetches the state of the shops to which `packets` go.
+    fn prefetch_recipients(&mut self, packets: &[Option<OpenedPacket<'_>>]) {
+        let mut previous = None;
+        let headers = packets.iter().flatten().flat_map(OpenedPacket::iter_relay_headers);
+        for RelayHeader { peer, path, .. } in headers {
+            if previous.replace((peer, path)) != Some((peer, path))
+                && let Some(index) = self.shops.find_index(peer)
+            {
+                let shop = &self.shops.peers[index];
+                prefetch_span(&shop.tunnel, &shop.state.shares);
+                self.shops.work_queue.prefetch_entry(index);
+                self.recipients.push((index, path));
+            }
+        }
+        for (index, path) in self.recipients.drain(..) {
+            self.shops.peers[index].tunnel.prefetch_send_state(path);
+            self.shops.peers[index].state.shares.prefetch_state();
+        }
+    }
+
+    fn receive_from_shop(
         &mut self,
         now: Timestamp,
         index: usize,
         header: DataHeader,
         packet: ReceivedPacket<'_>,
     ) -> Result<(), DropCause> {
-        let shop = &mut self.shops.peers[index];
+        self.worker_delay.admit_packet(now, &packet)?;
+        let shop = &mut *self.shops.peers[index];
         let (shop_id, state) = (shop.key, &mut shop.state);
         let mut messages = Vec::new();
         let mut limit_message = None;
@@ -67,56 +153,80 @@ impl Hub {
         Ok(())
     }
 
-    /// `realtime_admission` is an error if the packet is from a standing queue. Only its
-    /// real-time datagrams are then dropped: lost feedback would fail the leg for all of its shops.
-    pub(super) fn receive_from_connector(
+    /// Takes at most `MAX_BATCH_PACKETS` data packets with one key and one priority. They pass each stage together.
+    fn receive_from_connector(
         &mut self,
         now: Timestamp,
         index: usize,
-        header: DataHeader,
-        packet: ReceivedPacket<'_>,
-        realtime_admission: Result<(), DropCause>,
-    ) -> Result<(), DropCause> {
-        if header.path != 0 {
-            return Err(DropCause::Malformed);
+        batch: ReceivedPacket<'_>,
+        segment_size: usize,
+    ) {
+        // A standing queue drops only real-time datagrams: lost feedback would fail the leg for all
+        // of its shops.
+        let realtime_admission = self.worker_delay.admit_packet(now, &batch);
+        let (arrival, source) = (batch.arrival, Some(batch.get_source()));
+        let tunnel = &mut self.connectors.table.peers[index].tunnel;
+        let mut packets = [None; MAX_BATCH_PACKETS];
+        let packets = &mut packets[..batch.bytes.len().div_ceil(segment_size)];
+        for (bytes, opened) in batch.bytes.chunks_mut(segment_size).zip(&mut *packets) {
+            let header =
+                parse_data_header(bytes).filter(|it| it.path == 0).ok_or(DropCause::Malformed);
+            match header.and_then(|header| tunnel.open_packet(now, arrival, header, source, bytes))
+            {
+                Ok(packet) => *opened = Some(packet),
+                Err(cause) => self.drops.record(cause),
+            }
         }
+        if packets.iter().all(Option::is_none) {
+            return;
+        }
+        self.prefetch_recipients(packets);
         let leg = self.connectors.table.schedule_peer(index);
         let (connector, mut messages) = (leg.key.id, Vec::new());
-        let source = Some(packet.get_source());
-        leg.tunnel.handle_packet(now, packet.arrival, header, source, packet.bytes, |item| {
-            let result = match item {
-                Received::Relay(relay, _) if self.stalls.is_stale(packet.arrival.time, relay) => {
-                    Err(DropCause::QueueFull)
-                }
-                Received::Relay(relay, _) if relay.realtime && realtime_admission.is_err() => {
-                    realtime_admission
-                }
-                Received::Relay(relay, payload) => {
-                    self.realtime_packet_count += u64::from(relay.realtime);
-                    self.shops.find_index(relay.peer).ok_or(DropCause::NoRoute).and_then(|shop| {
-                        let shop = self.shops.schedule_peer(shop);
-                        shop.tunnel.prefetch_send_state(relay.path);
-                        shop.state.shares.record_packet(
-                            now,
-                            connector,
-                            relay.path,
-                            relay.class,
-                            payload.len(),
-                        );
-                        let path =
-                            shop.tunnel.get_path_mut(relay.path).ok_or(DropCause::NoRoute)?;
-                        path.send_relay(now, RelayHeader { peer: connector, ..relay }, payload)
-                    })
-                }
-                Received::Message(bytes) => Message::parse(bytes)
-                    .map(|it| messages.push(it.add_age(now - packet.arrival.time))),
-                Received::Signal(signal) => {
-                    leg.state.limiter.record_signal(&signal);
-                    Ok(())
-                }
-            };
+        for &packet in packets.iter().flatten() {
+            let result = leg.tunnel.handle_frames(now, packet, |item| {
+                let result = match item {
+                    Received::Relay(relay, _) if self.stalls.is_stale(arrival.time, relay) => {
+                        Err(DropCause::QueueFull)
+                    }
+                    Received::Relay(relay, _) if relay.realtime && realtime_admission.is_err() => {
+                        realtime_admission
+                    }
+                    Received::Relay(relay, payload) => {
+                        self.realtime_packet_count += u64::from(relay.realtime);
+                        self.shops.find_index(relay.peer).ok_or(DropCause::NoRoute).and_then(
+                            |shop| {
+                                let shop = self.shops.schedule_peer(shop);
+                                shop.state.shares.record_packet(
+                                    now,
+                                    connector,
+                                    relay.path,
+                                    relay.class,
+                                    payload.len(),
+                                );
+                                let path = shop
+                                    .tunnel
+                                    .get_path_mut(relay.path)
+                                    .ok_or(DropCause::NoRoute)?;
+                                path.send_relay(
+                                    now,
+                                    RelayHeader { peer: connector, ..relay },
+                                    payload,
+                                )
+                            },
+                        )
+                    }
+                    Received::Message(bytes) => Message::parse(bytes)
+                        .map(|it| messages.push(it.add_age(now - arrival.time))),
+                    Received::Signal(signal) => {
+                        leg.state.limiter.record_signal(&signal);
+                        Ok(())
+                    }
+                };
+                result.unwrap_or_else(|cause| self.drops.record(cause));
+            });
             result.unwrap_or_else(|cause| self.drops.record(cause));
-        })?;
+        }
         for message in messages {
             match message {
                 Message::InputDelay { micros } => {
@@ -126,7 +236,6 @@ impl Hub {
             }
         }
         self.update_connector_state(now, index);
-        Ok(())
     }
 
     pub(super) fn update_rate_limits(&mut self, now: Timestamp) {
@@ -168,7 +277,7 @@ impl Hub {
     /// Sends the state of every uplink of a shop to its connectors. That includes an uplink which
     /// has never reached this hub, because the previous hub may have reported it as up.
     pub(super) fn send_all_signals(&mut self, now: Timestamp, index: usize) {
-        let shop = &mut self.shops.peers[index];
+        let shop = &mut *self.shops.peers[index];
         for path in 0..MAX_PATHS {
             let signal = shop.tunnel.get_path(path).map(|path| path.get_signal(now));
             let signal = signal.unwrap_or_default();
@@ -183,6 +292,10 @@ impl ConnectorTable {
         let worker_index = select_worker(shop, *self.worker_counts.get(&connector)?);
         self.table.find_index(ConnectorKey { id: connector, worker_index })
     }
+}
+
+fn parse_data_header(packet: &[u8]) -> Option<DataHeader> {
+    if let Ok(Packet::Data(header)) = Packet::parse(packet) { Some(header) } else { None }
 }
 
 /// A shop that has been silent for this long adds no load, and may pay for each saturation notice.

@@ -10,8 +10,7 @@ use libc::{c_int, sockaddr_in, sockaddr_in6};
 use nix::sys::socket::{SockaddrLike, SockaddrStorage};
 use socket2::Socket;
 
-use super::{ReceiveRing, canonicalize_address, check_result};
-use crate::clock::measure_tai_offset;
+use super::{canonicalize_address, check_result};
 
 /// The most messages in one `sendmmsg` call.
 pub(crate) const SEND_BATCH_SIZE: usize = 64;
@@ -45,8 +44,8 @@ pub(crate) struct Received {
     /// The DSCP and ECN fields.
     pub(crate) traffic_class: u8,
     /// Whether this entry of the error queue is a port-unreachable error that `remote` itself sent.
-    is_port_closed: bool,
-    length: usize,
+    pub(super) is_port_closed: bool,
+    pub(super) length: usize,
 }
 
 impl ReceiveBatch {
@@ -72,30 +71,12 @@ impl ReceiveBatch {
         }
     }
 
-    /// Like [`receive`](Self::receive), for the socket that is attached to `ring`.
-    pub(crate) fn receive_from_ring(&mut self, ring: &mut ReceiveRing, max_count: usize) -> bool {
+    /// Copies one message to a buffer that stays in the cache.
+    pub(crate) fn copy_message(&mut self, payload: &[u8]) -> &mut [u8] {
         self.received.clear();
-        let (tai_offset, is_ipv6) = (measure_tai_offset(), ring.is_ipv6);
-        for buffer in self.buffers.chunks_exact_mut(BUFFER_SIZE).take(max_count) {
-            let Some((record, payload)) = ring.take_record() else { break };
-            let (length, [remote, local]) = (payload.len(), record.get_addresses(is_ipv6));
-            buffer[..length].copy_from_slice(payload);
-            self.received.push(Received {
-                remote,
-                local: Some(local),
-                segment_size: if record.segment_size == 0 {
-                    length.max(1)
-                } else {
-                    record.segment_size.into()
-                },
-                wall_nanos: Some(record.tai_nanos - tai_offset),
-                traffic_class: 0,
-                is_port_closed: false,
-                length,
-            });
-        }
-        ring.release_records();
-        !self.received.is_empty()
+        let buffer = &mut self.buffers[..payload.len()];
+        buffer.copy_from_slice(payload);
+        buffer
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = (&Received, &mut [u8])> {

@@ -6,6 +6,7 @@
 
 mod program;
 
+use std::cell::Cell;
 use std::io;
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::num::NonZero;
@@ -18,7 +19,7 @@ use nestgate_wire::prefetch_value;
 use nix::sys::mman::{MapFlags, ProtFlags, mmap, munmap};
 use socket2::Socket;
 
-use super::set_option;
+use super::{Received, set_option};
 
 /// By [`Priority`]: 30 ms of bulk at 6 Gbit/s, and 0.2 s of 1,000 calls in both directions. The
 /// kernel requires a power of two.
@@ -33,13 +34,13 @@ const MAX_RECORD_SIZE: usize = 65_600;
 
 /// What the filter writes for one message. The payload follows it.
 #[repr(C)]
-pub(super) struct Record {
+pub(crate) struct Record {
     /// The arrival on `CLOCK_TAI`, which no time namespace shifts.
-    pub(super) tai_nanos: i64,
+    tai_nanos: i64,
     /// The bytes of the UDP header and the payload; 0 if the filter could not copy them.
     length: u16,
     /// The size of each datagram of a GRO batch, or 0.
-    pub(super) segment_size: u16,
+    segment_size: u16,
     interface_index: u32,
     /// The source and destination addresses, as in the IP header.
     addresses: [u8; 32],
@@ -47,8 +48,30 @@ pub(super) struct Record {
 }
 
 impl Record {
-    /// The source and the destination, as `recvmsg` reports them.
-    pub(super) fn get_addresses(&self, is_ipv6: bool) -> [SocketAddr; 2] {
+    /// What `recvmsg` would report. `tai_offset` is `CLOCK_TAI` minus `CLOCK_REALTIME`.
+    pub(crate) fn get_metadata(&self, is_ipv6: bool, tai_offset: i64) -> Received {
+        let ([remote, local], length) = (self.get_addresses(is_ipv6), self.get_payload_length());
+        Received {
+            remote,
+            local: Some(local),
+            segment_size: if self.segment_size == 0 {
+                length.max(1)
+            } else {
+                self.segment_size.into()
+            },
+            wall_nanos: Some(self.tai_nanos - tai_offset),
+            traffic_class: 0,
+            is_port_closed: false,
+            length,
+        }
+    }
+
+    fn get_payload_length(&self) -> usize {
+        usize::from(self.length).saturating_sub(size_of_val(&self.udp_header))
+    }
+
+    /// The source and the destination.
+    fn get_addresses(&self, is_ipv6: bool) -> [SocketAddr; 2] {
         [0, 1].map(|index| {
             let port = u16::from_be_bytes(self.udp_header[index]);
             if !is_ipv6 {
@@ -63,7 +86,7 @@ impl Record {
 
 /// A `BPF_MAP_TYPE_RINGBUF` and the filter that fills it. Its descriptor signals new records.
 pub(crate) struct ReceiveRing {
-    pub(super) is_ipv6: bool,
+    pub(crate) is_ipv6: bool,
     map: OwnedFd,
     filter: OwnedFd,
     /// One page, which starts with the consumer's position.
@@ -72,9 +95,11 @@ pub(crate) struct ReceiveRing {
     /// the ring's start after its end, so every record is contiguous.
     producer: Mapping,
     size: usize,
-    position: usize,
+    position: Cell<usize>,
+    /// The position of the latest record that was taken.
+    previous_position: Cell<usize>,
     /// The records before `position`, modulo 2^32.
-    taken_count: u32,
+    taken_count: Cell<u32>,
     /// The producer's position when it was last read.
     end_position: usize,
 }
@@ -97,8 +122,9 @@ impl ReceiveRing {
             )?,
             map,
             size,
-            position: 0,
-            taken_count: 0,
+            position: Cell::new(0),
+            previous_position: Cell::new(0),
+            taken_count: Cell::new(0),
             end_position: 0,
         })
     }
@@ -108,37 +134,53 @@ impl ReceiveRing {
         set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_BPF, self.filter.as_raw_fd())
     }
 
-    /// Moves past the next record, if the filter has completed it, and returns it with its payload.
-    pub(super) fn take_record(&mut self) -> Option<(&Record, &[u8])> {
-        if self.position == self.end_position {
-            self.update_end_position();
-        }
-        let position = self.position;
-        self.position = self.find_record_end(position)?;
-        self.taken_count = self.taken_count.wrapping_add(1);
-        // Other cores have written the records, so each cache line is a miss.
-        if let Some(end) = self.find_record_end(self.position) {
-            let (_, payload) = self.get_record(self.position);
+    /// Returns the taken records to the kernel, and takes the complete ones with their payloads, as the
+    /// caller iterates. Later records are not among them.
+    ///
+    /// The kernel signals only the record at the released position, which costs its core an interrupt.
+    /// So the latest record is kept until [`request_signal`](Self::request_signal).
+    pub(crate) fn take_records(&mut self) -> impl Iterator<Item = (&Record, &[u8])> {
+        self.release_records(self.previous_position.get());
+        self.update_end_position();
+        let ring = &*self;
+        std::iter::from_fn(|| {
+            let position = ring.position.get();
+            let end = ring.find_record_end(position)?;
+            ring.previous_position.set(ring.position.replace(end));
+            ring.taken_count.set(ring.taken_count.get().wrapping_add(1));
+            // Other cores have written the records, so each cache line is a miss.
+            let (record, payload) = ring.get_record(position);
             payload.chunks(RECORD_SIZES[1]).take(1).for_each(prefetch_value);
-            prefetch_value(self.get_header(end));
-        }
-        Some(self.get_record(position))
+            prefetch_value(ring.get_record_start(end));
+            Some((record, payload))
+        })
     }
 
-    /// Returns the taken records to the kernel. It signals only the record at the released
-    /// position, so the caller must find the ring empty afterwards before it waits.
-    pub(super) fn release_records(&mut self) {
-        self.consumer.get_position().store(self.position, Ordering::Release);
+    /// Whether a complete record has not been taken.
+    pub(crate) fn has_records(&mut self) -> bool {
+        self.update_end_position();
+        self.find_record_end(self.position.get()).is_some()
+    }
+
+    /// Makes the descriptor signal the next record. The caller must find the ring empty afterwards
+    /// before it waits.
+    pub(crate) fn request_signal(&mut self) {
+        self.previous_position.set(self.position.get());
+        self.release_records(self.position.get());
         std::sync::atomic::fence(Ordering::SeqCst);
     }
 
     /// The records that the filter has written so far, modulo 2^32.
     pub(crate) fn count_records(&mut self) -> u32 {
         self.update_end_position();
-        let ends = std::iter::successors(self.find_record_end(self.position), |&end| {
+        let ends = std::iter::successors(self.find_record_end(self.position.get()), |&end| {
             self.find_record_end(end)
         });
-        self.taken_count.wrapping_add(ends.count() as u32)
+        self.taken_count.get().wrapping_add(ends.count() as u32)
+    }
+
+    fn release_records(&mut self, end: usize) {
+        self.consumer.get_position().store(end, Ordering::Release);
     }
 
     fn update_end_position(&mut self) {
@@ -151,15 +193,17 @@ impl ReceiveRing {
         unsafe { self.producer.start.add(self.consumer.length + (position & (self.size - 1))) }
     }
 
-    fn get_header(&self, position: usize) -> &AtomicU32 {
-        // SAFETY: positions are multiples of 8, and the kernel writes the word atomically.
+    /// The header, the [`Record`] and the first bytes of the payload.
+    fn get_record_start(&self, position: usize) -> &[AtomicU32; 20] {
+        // SAFETY: positions are multiples of 8, and the mapping extends past the ring's end. Only the
+        // first word is read, which the kernel writes atomically.
         unsafe { self.get_address(position).cast().as_ref() }
     }
 
     /// `None` unless a complete record starts at `position`.
     fn find_record_end(&self, position: usize) -> Option<usize> {
         // Only relaxed loads are defined on read-only memory.
-        let length = self.get_header(position).load(Ordering::Relaxed);
+        let length = self.get_record_start(position)[0].load(Ordering::Relaxed);
         std::sync::atomic::fence(Ordering::Acquire);
         (position != self.end_position && length & BUSY_BIT == 0)
             .then(|| position.wrapping_add(HEADER_SIZE + length as usize))
@@ -172,7 +216,7 @@ impl ReceiveRing {
         unsafe {
             let address = self.get_address(position).add(HEADER_SIZE).cast::<Record>();
             let record = address.as_ref();
-            let length = usize::from(record.length).saturating_sub(size_of_val(&record.udp_header));
+            let length = record.get_payload_length();
             (record, std::slice::from_raw_parts(address.add(1).cast().as_ptr(), length))
         }
     }

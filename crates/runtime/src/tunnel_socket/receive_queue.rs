@@ -5,19 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Interest, Registry};
-use nestgate_node::{Arrival, Gateway, ReceivedPacket};
+use nestgate_node::{Arrival, Gateway, PrefetchStage, ReceivedPacket};
 use nestgate_wire::Timestamp;
 use socket2::Socket;
 
 use super::Binding;
 use super::local_addresses::LocalAddresses;
-use crate::clock::{WallClock, get_time};
+use crate::clock::{WallClock, get_time, measure_tai_offset};
 use crate::event_source::{Source, register_source};
 use crate::residence;
-use crate::socket::{ReceiveBatch, ReceiveRing, count_dropped_messages, receive_error};
+use crate::socket::{ReceiveBatch, ReceiveRing, Received, count_dropped_messages, receive_error};
 
 /// The bytes of one batch: about 0.1 ms of work, which still fits the L2 cache.
 const BATCH_LENGTH: usize = 256 << 10;
+/// The same for a ring, whose messages do not wait in buffers of their own.
+const RING_BATCH_LENGTH: usize = 64 << 10;
+/// A shorter message counts as this long, because it takes as much time.
+const MIN_RECORD_LENGTH: usize = 1024;
 /// The most entries of an error queue that one iteration of the event loop reads.
 const ERROR_BUDGET: usize = 64;
 /// How long the previous source port still receives: longer than a stalled link holds packets.
@@ -120,52 +124,121 @@ impl ReceiveQueue {
         });
     }
 
+    /// Marks the queue as readable if its ring has a record, which the kernel may not have signalled.
+    pub(super) fn poll_ring(&mut self) {
+        self.is_readable |= self.ring.as_mut().is_some_and(ReceiveRing::has_records);
+    }
+
     /// Passes one batch to `gateway`.
     pub(super) fn receive_batch(
         &mut self,
         gateway: &mut impl Gateway,
         batch: &mut ReceiveBatch,
-        Receiver { local_addresses, wall_clock }: &mut Receiver,
+        receiver: &mut Receiver,
         source: BatchSource<'_>,
     ) {
+        if self.socket.is_none() && self.retired.is_none() {
+            return self.is_readable = false;
+        }
         let polled_at = get_time();
+        if let Some(ring) = &mut self.ring {
+            let (is_ipv6, mut length) = (ring.is_ipv6, 0);
+            let mut records = ring.take_records();
+            let mut delivery =
+                Delivery::new(receiver, source, self.step_count, &mut self.complete_until);
+            let tai_offset = measure_tai_offset();
+            // A record's memory arrives while its predecessors are decrypted.
+            let mut pipeline = [None; 3];
+            loop {
+                let next = (length < RING_BATCH_LENGTH).then(|| records.next()).flatten();
+                let [oldest, second, newest] = pipeline;
+                pipeline = [second, newest, next];
+                if let Some((_, payload)) = next {
+                    length += payload.len().max(MIN_RECORD_LENGTH);
+                    gateway.prefetch_state(payload, PrefetchStage::Peer);
+                }
+                newest.inspect(|(_, payload)| gateway.prefetch_state(payload, PrefetchStage::Path));
+                if let Some((record, payload)) = oldest {
+                    let received = record.get_metadata(is_ipv6, tai_offset);
+                    delivery.pass_message(gateway, &received, batch.copy_message(payload));
+                }
+                if pipeline.iter().all(Option::is_none) {
+                    break;
+                }
+            }
+            self.is_readable = length >= RING_BATCH_LENGTH;
+        } else {
+            self.is_readable = self.read_sockets(batch);
+            for stage in [PrefetchStage::Peer, PrefetchStage::Path] {
+                batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload, stage));
+            }
+            let mut delivery =
+                Delivery::new(receiver, source, self.step_count, &mut self.complete_until);
+            for (received, payload) in batch.iter_mut() {
+                self.message_length = (self.message_length * 7 + payload.len()) / 8;
+                delivery.pass_message(gateway, received, payload);
+            }
+        }
+        self.record_poll(polled_at, &receiver.wall_clock);
+    }
+
+    /// Replaces the content of `batch`, and returns whether the sockets may hold more.
+    fn read_sockets(&self, batch: &mut ReceiveBatch) -> bool {
         let max_count = BATCH_LENGTH.div_ceil(self.message_length.max(1));
         // The previous port has the older packets.
         let has_retired_packets = self.retired.as_ref().is_some_and(|(socket, _)| {
             batch.receive(socket, max_count);
             batch.iter_mut().next().is_some()
         });
-        self.is_readable = match (&self.socket, &mut self.ring) {
-            _ if has_retired_packets => true,
-            (Some(_), Some(ring)) => batch.receive_from_ring(ring, max_count),
-            (Some(socket), None) => batch.receive(socket, max_count),
-            (None, _) => return self.is_readable = false,
-        };
-        // The first pass fetches a tunnel, and the second what the tunnel points to.
-        for _ in 0..2 {
-            batch.iter_mut().for_each(|(_, payload)| gateway.prefetch_state(payload));
+        has_retired_packets || self.socket.as_ref().is_some_and(|it| batch.receive(it, max_count))
+    }
+}
+
+/// Passes the messages of one batch to a gateway.
+struct Delivery<'a> {
+    receiver: &'a mut Receiver,
+    source: BatchSource<'a>,
+    complete_until: &'a mut Timestamp,
+    has_valid_stamps: bool,
+    now: Timestamp,
+}
+
+impl<'a> Delivery<'a> {
+    /// Call it after the messages have arrived. `step_count` is [`ReceiveQueue::step_count`].
+    fn new(
+        receiver: &'a mut Receiver,
+        source: BatchSource<'a>,
+        step_count: u64,
+        complete_until: &'a mut Timestamp,
+    ) -> Self {
+        receiver.wall_clock.detect_step();
+        let has_valid_stamps = step_count == receiver.wall_clock.get_step_count();
+        Self { receiver, source, complete_until, has_valid_stamps, now: get_time() }
+    }
+
+    #[inline]
+    fn pass_message(
+        &mut self,
+        gateway: &mut impl Gateway,
+        received: &Received,
+        payload: &mut [u8],
+    ) {
+        let Self { receiver: Receiver { local_addresses, wall_clock }, source, now, .. } = self;
+        let now = *now;
+        // Too early an arrival would lower the path's base delay permanently.
+        let stamp = received.wall_nanos.filter(|_| self.has_valid_stamps);
+        let time = stamp.map_or(now, |stamp| wall_clock.convert_stamp(stamp).min(now));
+        *self.complete_until = time;
+        let arrival = Arrival { time, complete_until: time.min(source.other_complete_until) };
+        source.binding.count_packets(received.remote, payload, received.segment_size);
+        let socket = received
+            .local
+            .map_or(source.binding_index, |local| local_addresses.assign_socket_index(local));
+        let realtime_count = gateway.get_realtime_packet_count();
+        let packets = ReceivedPacket::new(now, socket, received.remote, payload);
+        gateway.handle_batch(now, ReceivedPacket { arrival, ..packets }, received.segment_size);
+        if gateway.get_realtime_packet_count() != realtime_count {
+            residence::record_arrival(received.wall_nanos);
         }
-        wall_clock.detect_step();
-        let has_valid_stamps = self.step_count == wall_clock.get_step_count();
-        let now = get_time();
-        for (received, payload) in batch.iter_mut() {
-            // Too early an arrival would lower the path's base delay permanently.
-            let stamp = received.wall_nanos.filter(|_| has_valid_stamps);
-            let time = stamp.map_or(now, |stamp| wall_clock.convert_stamp(stamp).min(now));
-            self.complete_until = time;
-            let arrival = Arrival { time, complete_until: time.min(source.other_complete_until) };
-            source.binding.count_packets(received.remote, payload, received.segment_size);
-            self.message_length = (self.message_length * 7 + payload.len()) / 8;
-            let socket = received
-                .local
-                .map_or(source.binding_index, |local| local_addresses.assign_socket_index(local));
-            let realtime_count = gateway.get_realtime_packet_count();
-            let packets = ReceivedPacket::new(now, socket, received.remote, payload);
-            gateway.handle_batch(now, ReceivedPacket { arrival, ..packets }, received.segment_size);
-            if gateway.get_realtime_packet_count() != realtime_count {
-                residence::record_arrival(received.wall_nanos);
-            }
-        }
-        self.record_poll(polled_at, wall_clock);
     }
 }

@@ -40,21 +40,30 @@ impl Fixture {
         assert_eq!(send_messages(&self.sender, [message].into_iter()).unwrap(), 1);
     }
 
+    /// Returns whether the ring has a record, or signals one before the timeout.
+    fn wait_for_record(&mut self) -> bool {
+        self.ring.request_signal();
+        self.ring.has_records() || self.has_event(Duration::from_secs(10))
+    }
+
+    fn has_event(&mut self, timeout: Duration) -> bool {
+        let mut events = Events::with_capacity(2);
+        self.poll.poll(&mut events, Some(timeout)).unwrap();
+        !events.is_empty()
+    }
+
     /// Waits for at least `count` datagrams, and returns all that have arrived.
     fn receive_datagrams(&mut self, count: usize) -> Vec<Vec<u8>> {
-        let (mut batch, mut datagrams) = (ReceiveBatch::new(32), Vec::new());
-        let mut events = Events::with_capacity(2);
+        let (sender, mut datagrams) = (get_address(&self.sender), Vec::new());
         while datagrams.len() < count {
-            self.poll.poll(&mut events, Some(Duration::from_secs(10))).unwrap();
-            assert!(!events.is_empty(), "{} of {count} datagrams arrived", datagrams.len());
-            while batch.receive_from_ring(&mut self.ring, 32) {
-                for (received, payload) in batch.iter_mut() {
-                    assert_eq!(received.remote, get_address(&self.sender));
-                    let chunks = payload.chunks(received.segment_size);
-                    datagrams.extend(chunks.map(<[u8]>::to_vec));
-                }
+            assert!(self.wait_for_record(), "{} of {count} datagrams arrived", datagrams.len());
+            for (record, payload) in self.ring.take_records() {
+                let received = record.get_metadata(sender.is_ipv6(), 0);
+                assert_eq!(received.remote, sender);
+                datagrams.extend(payload.chunks(received.segment_size).map(<[u8]>::to_vec));
             }
         }
+        self.ring.request_signal();
         datagrams
     }
 }
@@ -84,14 +93,29 @@ fn record_has_both_addresses_and_the_arrival_time() {
         let (mut fixture, mut batch) = (Fixture::new(address), ReceiveBatch::new(1));
         let sent_at = crate::clock::read_clock(nix::time::ClockId::CLOCK_REALTIME);
         fixture.send_message(b"datagram", 8);
-        fixture.poll.poll(&mut Events::with_capacity(2), Some(Duration::from_secs(10))).unwrap();
+        assert!(fixture.wait_for_record());
         assert!(!batch.receive(&fixture.receiver, 1), "the socket has kept the datagram");
-        batch.receive_from_ring(&mut fixture.ring, 1);
-        let (received, payload) = batch.iter_mut().next().unwrap();
+        let (record, payload) = fixture.ring.take_records().next().unwrap();
+        let received = record.get_metadata(address.is_ipv6(), crate::clock::measure_tai_offset());
         assert_eq!(payload, b"datagram");
         assert_eq!(received.remote, get_address(&fixture.sender));
         assert_eq!(received.local, Some(get_address(&fixture.receiver)));
         assert!(received.wall_nanos.unwrap().abs_diff(sent_at) < 10_000_000_000);
+    }
+}
+
+#[test]
+fn ring_signals_only_after_a_request() {
+    let mut fixture = Fixture::new(Ipv4Addr::LOCALHOST.into());
+    for is_requested in [true, false, false, true] {
+        if is_requested {
+            fixture.ring.request_signal();
+        }
+        fixture.send_message(b"datagram", 8);
+        let timeout = if is_requested { Duration::from_secs(10) } else { Duration::ZERO };
+        assert_eq!(fixture.has_event(timeout), is_requested);
+        while !fixture.ring.has_records() {}
+        assert_eq!([(); 2].map(|()| fixture.ring.take_records().count()), [1, 0]);
     }
 }
 
