@@ -37,6 +37,10 @@ const CYCLE_LENGTH: Ramp =
 /// most 4 ms, which is three packets at 8 Mbit/s. The rest only makes writes and reports less frequent.
 const BATCH_TIME: Ramp =
     Ramp { utilization: 0.4..0.9, time: Duration::ZERO..Duration::from_millis(8) };
+/// A worker's utilization counts once for this many of its shops, and at most `MAX_UTILIZATION_FACTOR`
+/// times. A shared worker thus batches early, and a cheaper one no less (`journal/hub-fast-path.md`).
+const SHOPS_PER_FACTOR: f64 = 16.0;
+const MAX_UTILIZATION_FACTOR: f64 = 4.0;
 /// For this long after [`WakeupModerator::record_fast_stream`], the cycle has its least length.
 const FAST_STREAM_HOLD: Duration = Duration::from_millis(10);
 /// A worker is loaded if its next input arrives within this time after a cycle, on average.
@@ -71,6 +75,8 @@ pub struct WakeupModerator {
     slice_end: Timestamp,
     /// The fraction of a core that the CPU quota leaves to the worker.
     core_fraction: f64,
+    /// See [`SHOPS_PER_FACTOR`].
+    utilization_factor: f64,
     /// Under that quota, the CPU time of urgent work since video and bulk were last admitted.
     urgent_time: Duration,
     /// The budget that this time has earned them for the present iteration.
@@ -89,6 +95,7 @@ impl WakeupModerator {
             admitted_at: now,
             slice_end: now,
             core_fraction: 1.0,
+            utilization_factor: 1.0,
             urgent_time: Duration::ZERO,
             earned_time: Duration::ZERO,
         }
@@ -119,6 +126,12 @@ impl WakeupModerator {
             self.earned_time = std::mem::take(&mut self.urgent_time) / URGENT_WEIGHT;
         }
         is_admitted
+    }
+
+    /// Takes [`Gateway::count_shops`](nestgate_node::Gateway::count_shops).
+    pub(crate) fn set_shop_count(&mut self, shop_count: usize) {
+        self.utilization_factor =
+            (shop_count as f64 / SHOPS_PER_FACTOR).clamp(1.0, MAX_UTILIZATION_FACTOR);
     }
 
     /// Takes the process's CPU quota, in cores.
@@ -197,7 +210,8 @@ impl WakeupModerator {
     }
 
     fn get_utilization(&self) -> f64 {
-        self.average_work.div_duration_f64(self.average_length.max(MIN_SLEEP)) / self.core_fraction
+        let fraction = self.average_work.div_duration_f64(self.average_length.max(MIN_SLEEP));
+        fraction * self.utilization_factor / self.core_fraction
     }
 }
 
@@ -227,6 +241,17 @@ mod tests {
             moderator.record_fast_stream();
             assert_eq!(moderator.get_length(), CYCLE_LENGTH.time.start);
         }
+    }
+
+    #[test]
+    fn worker_with_many_shops_batches_at_a_low_utilization() {
+        let mut moderator = WakeupModerator::new(Timestamp::ZERO);
+        moderator.average_work = moderator.average_length / 5;
+        let cycles = [0, 16, 32, 64, 500].map(|shop_count| {
+            moderator.set_shop_count(shop_count);
+            moderator.get_length().as_micros().next_multiple_of(10)
+        });
+        assert_eq!(cycles, [150, 150, 600, 1500, 1500]);
     }
 
     #[test]

@@ -225,7 +225,7 @@ impl EventLoop {
                 self.tunnels.check_interfaces();
                 self.tunnels.tls.run_maintenance(gateway);
                 applications.handle_tick(gateway);
-                //TMP self.moderator.set_shop_count(gateway.count_shops());
+                self.moderator.set_shop_count(gateway.count_shops());
             }
             if is_stopping {
                 applications.reset_flows(gateway);
