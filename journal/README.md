@@ -114,6 +114,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [fast-path-downloads](fast-path-downloads.md) | the send stage: timers per subflow, bursts without the scheduler, reads into the send buffer | |
 | [fast-path-events](fast-path-events.md) | half the writes and reports of a full connector; staged prefetches; direct packets for video | |
 | [hub-datapath](hub-datapath.md) | the hub's redesigns, its receive ring, and each batching rule | partly: [priority](priority.md) has two rings |
+| [hub-fast-path](hub-fast-path.md) | prefetches that work, relaying in stages, and the cost of a lightly loaded worker | |
 | [capacity](capacity.md) | capacity on given cores with the kernel counted; direct packets and other savings per call | |
 | [capacity-benchmark](capacity-benchmark.md) | the benchmark with loss, other mixes and several hubs, and its runs of the fast path | |
 | [shop-memory](shop-memory.md) | a shop's resident memory | |
