@@ -89,3 +89,45 @@ came from a patched `lab merge`.
 
 These have no run at full size yet. The hub's stage is unchanged, and on one machine the connectors' stages raised the capacity by
 only [13 to 29%](capacity-benchmark.md), so the connectors' CPU time is still the limit. Placement by cells has run only on loopback.
+
+## Cells on 60 machines
+
+**Questions, written before the runs:** With one hub, one connector and about 70 shops on each of 60 machines, do 4,200 shops get their
+40 Gbit/s through a hub crash, a push and a site's loss? How many cores and hub changes does that take, and why are the last shops last?
+One machine runs at most 600 shops, and has neither a real network nor hosts that withhold cores unevenly. Six machines go first, because
+cells have never run on real ones.
+
+Each machine is a shared virtual machine of 8 AMD EPYC cores. Unless stated, `fleet-wide` ran with 20 s of warm-up and 80 s of traffic: a hub
+is killed at 20 s and returns at 30 s, a policy is pushed at 40 s, and a third of the hubs are killed at 55 s.
+
+### The first runs, `dfc8eb11`
+
+Both are void. The limit of the cores is 2.9 millicores a shop, as above.
+
+| | 6 machines, 420 shops | 60 machines, 4,200 shops |
+| --- | --- | --- |
+| payload, Gbit/s; the limit | 3.94; 4.02 | 34.7; 40.2 |
+| cores of hubs and connectors; the limit | 5.4; 1.2 | 64.3; 12 |
+| hub changes; forced by the faults | 386; 337 | 38,166; 1,646 |
+| shops whose machines were on time | 25% | 0.5% |
+| before the faults, half, 90% and last shop: voice at p99, ms | 11, 23, 26 | 65, 113, no call |
+| the same: goodput, % | 99.7, 99.4, 99.0 | 46, 10, 0 |
+| invariants | hold | 2 and 5 fail |
+
+Of 480 cores before the faults, hubs and connectors computed on 36 and were in the kernel on 32. The lab took 127, the hosts withheld 53, and 137 were idle.
+Most of the rest carried the machines' own network, which 57% of the packets crossed. No time was spent on disk.
+
+**The pool of 60 connectors collapsed when the traffic began.** For 20 s the hubs carried a fifth of the load. Each of the four connectors that I examined had dropped 125,000 to
+349,000 packets by then, and the MTU of many legs had fallen to 256 bytes. Shops changed their hub 31,000 times, and most did not return to their cell within the run.
+The cause is from reading the code, and only the next run tests it:
+
+- A call without a path offers each datagram to the pool, and a lookup that ended at this connector was forgotten at once. So each datagram asked 59 connectors.
+- With 90 calls, one silent leg thus causes up to 265,000 urgent questions a second. They delay the other connectors' feedback, whose legs then fall silent too.
+- Six connectors ask a twelfth as much. The result is now kept for 10 ms for each connector that answered.
+
+**Two shops never recovered,** and 28 of their streams neither ended nor got an error. Their connector last learned their 13th and 27th hub change.
+Each failover abandons a QUIC stream, and a peer allows four. A subflow without a stream sent no report, and no timer replaced it, while its new credit took a hub that the
+shop had left. A test of a session reproduces that state. That those two shops were in it is inferred from their logs.
+Wrong guesses first: quinn leaks stream credit under loss (300 random runs showed no leak); direct packets lose their numbering; a report outgrows its packet.
+
+A simulated connector at a tenth of a core's speed, with 500 calls and repeated pauses, did not run again for 10 s after the calls had ended. Its input from applications may be unbounded. That is not traced.
