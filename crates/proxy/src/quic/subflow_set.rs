@@ -427,6 +427,11 @@ impl SubflowSet {
                 subflow.is_path_reliable = signal.is_reliable;
                 subflow.is_path_lossy = signal.loss >= MIN_LOSSY_FRACTION;
                 subflow.limit_rtt(now, 2 * rtt + RTT_MARGIN);
+                // Without stream credit it sends no report, so the credit can take a hub that the
+                // shop has left. Only a new handshake then reaches the shop.
+                if subflow.get_peer_instance().is_some() && !subflow.is_usable() {
+                    subflow.unanswered_since.get_or_insert(now);
+                }
                 if subflow.unanswered_since.is_some_and(|since| now - since > timeout) {
                     subflow.send_ping();
                 }
