@@ -96,6 +96,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [central-settings](central-settings.md) | uplinks and budgets in the policy; counting bytes | |
 | [trust](trust.md) | what a hub's files permit; key rotation | |
 | [store-hash-chain](store-hash-chain.md) | forks of the inventory and of etcd's members; three rollbacks that nothing can detect | |
+| [operators-and-audit](operators-and-audit.md) | operators' keys and roles; the helpdesk's tokens; the audit trail | |
 | [fleet-health](fleet-health.md) | shop health, call records and staged policies | partly: [reported-figures](reported-figures.md) |
 | [reported-figures](reported-figures.md) | status against the lab's record; a shop's history; rollback and budgets | |
 | [remote-diagnosis](remote-diagnosis.md) | status, throughput tests and captures from the centre | |

@@ -9,6 +9,9 @@
 //! | `state/inventory` | the name of the base inventory, the changes since, the signature, and the commit's record | operator |
 //! | `inventory/GENERATION-NONCE` | a base inventory, and the shops' labels | operator |
 //! | `history/VERSION` | a superseded signed policy | operator |
+//! | `audit/TIME-HASH` | the audit record of a commit or a policy version | operator |
+//! | `requests/SEQUENCE-HASH` | the audit record of a helpdesk operator's tokens or capture | hubs |
+//! | `requests/-` | nothing; a write makes a concurrent commit read the requests again | hubs |
 //! | `enrollments/EXPIRY-HASH` | a device's key, signed with its token | hubs |
 //! | `enrollments/~REVISION-NONCE` | in etcd, a copy of a recent enrollment | hubs |
 //! | `state/enrollment` | nothing; a write tells watchers about an enrollment | hubs |
@@ -17,7 +20,9 @@
 //! | `acknowledgements/newest-inventory` | signed inventories that the store has lost | any client |
 //! | `receipts/REVISION-NONCE` | in etcd, nothing; it shows that a recent commit took place | operator |
 
+mod access;
 mod acknowledgements;
+mod audit;
 mod backend;
 mod chain;
 mod change_times;
@@ -36,7 +41,9 @@ mod labels;
 mod member;
 mod member_state;
 mod merge;
+mod operators;
 mod policies;
+mod requests;
 mod rollback;
 mod signed_inventory;
 #[cfg(test)]
@@ -55,6 +62,7 @@ use serde::de::DeserializeOwned;
 
 pub use self::acknowledgements::Acknowledgements;
 use self::acknowledgements::merge_acknowledgements;
+pub use self::audit::{AuditEntry, AuditProblem, AuditTrail, Change, list_audit_evidence};
 use self::backend::Backend;
 pub use self::change_times::Assignments;
 pub(crate) use self::claim::{Claim, TokenRefusal};
@@ -75,7 +83,9 @@ pub use self::member::{
     EtcdMember, MemberLaunch, RenewalStep, StartOptions, create_etcd_cluster,
     install_etcd_credentials, renew_etcd_credentials,
 };
-pub use self::policies::{PushOptions, RestoredStore, StaleVersion, get_operator_name};
+pub use self::operators::Actor;
+pub use self::policies::{PushOptions, RestoredStore, StaleVersion};
+pub use self::requests::{MAX_REQUEST_BYTES, RequestOutcome, SubmitRequest, build_receipt_message};
 use crate::config::{GatewayConfig, OperatorConfig, StoreConfig};
 pub use crate::durable_file::{replace_file, sync_file};
 

@@ -1,11 +1,13 @@
 //! The commands that create a deployment and change its policy, shops and store.
 
 mod acknowledgements;
+mod audit;
 mod diagnose;
 mod enroll;
 mod explain;
 mod gateway_changes;
 mod init;
+mod operators;
 mod policy;
 mod rehearsal;
 mod rollout;
@@ -21,9 +23,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use nestgate_control::config::{ConfigFile, OperatorConfig, read_key_file, read_text_file};
-use nestgate_control::store::Store;
-use nestgate_policy::{Policy, SignedPolicy, SigningKey, VerifyingKey};
+use nestgate_control::store::{RequestOutcome, Store};
+use nestgate_policy::{OperatorRole, Policy, SignedPolicy, SigningKey, VerifyingKey};
+use nestgate_runtime::admin::submit_audit_request;
 use nestgate_wire::PolicyVersion;
+
+use crate::output::join_items;
+use crate::status::sampler::{Sampler, Target};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -35,6 +41,10 @@ pub(crate) enum Command {
     Policy(policy::Arguments),
     /// Import, list and revoke shops, and issue enrollment tokens.
     Shops(shops::Arguments),
+    /// Add, list and remove operators.
+    Operators(operators::Arguments),
+    /// List every change and remote capture. The exit status is 1 if a record is changed or missing.
+    Audit(audit::Arguments),
     /// On a shop's device: create its key, register it with a token, and write its configuration.
     Enroll(enroll::Arguments),
     /// Say which service, rule, class and links a flow gets, and why.
@@ -51,6 +61,8 @@ pub(crate) fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Policy(arguments) => return policy::run_command(arguments),
         Command::Explain(arguments) => return explain::explain_flow(&arguments),
         Command::Diagnose(arguments) => return diagnose::run_command(arguments),
+        Command::Audit(arguments) => return audit::run_command(&arguments),
+        Command::Operators(arguments) => operators::run_command(arguments),
         Command::Init(arguments) => init::create_deployment(&arguments),
         Command::Provision(arguments) => init::provision_gateway(&arguments),
         Command::Shops(arguments) => shops::run_command(arguments),
@@ -83,18 +95,27 @@ impl Operator {
         rehearsal::reject_rehearsal(&self.config, &self.store)?;
         let key_file = &self.config.signing_key_file;
         let key: SigningKey = read_key_file(key_file)?;
-        let (public_key, current_key) = (key.derive_verifying_key(), self.read_current_key()?);
         // An interrupted rotation has retired the key, and left its successor beside it.
         let next_file = self.get_next_key_file();
-        if public_key != current_key && next_file.exists() {
-            let next_key: SigningKey = read_key_file(&next_file)?;
-            if next_key.derive_verifying_key() == current_key {
+        if next_file.exists() && !self.is_current_key(&key) {
+            let next_key = read_key_file(&next_file)?;
+            if self.is_current_key(&next_key) {
                 return Ok(next_key);
             }
         }
-        let is_matching = public_key == self.config.policy_key || public_key == current_key;
-        ensure!(is_matching, "{} is not the secret key of `policy_key`", key_file.display());
+        let public_key = key.derive_verifying_key();
+        ensure!(
+            public_key == self.config.policy_key
+                || !self.store.read_operators()?.0.is_empty()
+                || public_key == self.read_current_key()?,
+            "{} is not the secret key of `policy_key`",
+            key_file.display()
+        );
         Ok(key)
+    }
+
+    fn is_current_key(&self, key: &SigningKey) -> bool {
+        self.store.identify_operator(key, OperatorRole::Viewer).is_ok()
     }
 
     /// Where `policy rotate-key` keeps the new key until it has finished.
@@ -131,4 +152,17 @@ fn read_policy_file(path: &Path) -> anyhow::Result<(String, Policy)> {
     let signed = SignedPolicy::sign(&key, PolicyVersion::default(), &text);
     let policy = signed.verify(&key.derive_verifying_key());
     Ok((text, policy.with_context(|| path.display().to_string())?))
+}
+
+/// Gives a helpdesk operator's signed `request` to the first of `hubs` that accepts it.
+fn submit_request(hubs: &Sampler, request: &[u8]) -> anyhow::Result<RequestOutcome> {
+    let mut causes = Vec::new();
+    for target in &hubs.targets {
+        let Target::Remote(address) = target else { continue };
+        match submit_audit_request(address, hubs.token.as_deref(), request) {
+            Ok(outcome) => return Ok(outcome),
+            Err(error) => causes.push(format!("{error:#}")),
+        }
+    }
+    anyhow::bail!("no hub has recorded the request ({})", join_items(causes, "; "))
 }

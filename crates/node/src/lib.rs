@@ -46,7 +46,7 @@ pub use nestgate_flow::{PacketHeaders, PacketKind};
 pub use nestgate_proxy::{MAX_GSO_SEGMENTS, SegmentLayout, complete_checksum};
 pub use open_retry::OpenRetry;
 pub use settings::*;
-pub use shop::Shop;
+pub use shop::{DiagnosisKeys, Shop};
 pub use status::*;
 pub use uplinks::{
     StoredUplinks, UplinkChange, UplinkReading, UplinkSettings, UplinkSockets, UplinkUsage,

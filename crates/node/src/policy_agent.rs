@@ -70,6 +70,11 @@ impl PolicyAgent {
         self.tracker.find_current_key()
     }
 
+    /// The operators of the newest verified version.
+    pub(crate) fn get_operators(&self) -> Option<&nestgate_policy::Operators> {
+        Some(&self.tracker.get_newest()?.get_metadata()?.operators)
+    }
+
     /// The policy in force.
     pub(crate) fn get_policy(&self) -> Option<&Arc<Policy>> {
         self.policy.as_ref()

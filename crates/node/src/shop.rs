@@ -42,6 +42,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use self::call_notice::CallNotices;
+pub use self::diagnostics::DiagnosisKeys;
 use self::failover::{Failover, Switch};
 use self::hub_health::HubHealth;
 use self::hub_link::HubLink;

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use nestgate_wire::{KeyError, SecretKey};
+use nestgate_wire::{KeyError, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::PolicyError;
@@ -98,6 +98,22 @@ impl SigningKey {
     /// Derives the public key.
     pub fn derive_verifying_key(&self) -> VerifyingKey {
         VerifyingKey(self.0.derive_public_key().signing)
+    }
+
+    /// Derives the public key together with the one that secrets are encrypted to.
+    pub fn derive_public_key(&self) -> PublicKey {
+        self.0.derive_public_key()
+    }
+
+    /// Derives the X25519 key that decrypts those secrets.
+    pub fn derive_exchange_key(&self) -> [u8; 32] {
+        self.0.derive_exchange_key()
+    }
+}
+
+impl From<SecretKey> for SigningKey {
+    fn from(key: SecretKey) -> Self {
+        Self(key)
     }
 }
 

@@ -12,6 +12,7 @@ mod document;
 mod extension;
 mod keys;
 mod local_access;
+mod operators;
 mod roster;
 mod rule_index;
 mod selector;
@@ -34,6 +35,7 @@ pub use document::{
 pub use extension::Extensions;
 pub use keys::{KeyChain, MAX_KEY_ROTATIONS, Signature, SigningKey, VerifyingKey};
 pub use local_access::LocalRule;
+pub use operators::{FIRST_ADMINISTRATOR, OperatorEntry, OperatorRole, Operators};
 pub use roster::{
     InventoryVersion, MAX_PREFIXES_PER_SHOP, MAX_SHOPS, Roster, RosterError, ShopRecord,
 };

@@ -16,7 +16,9 @@ use nestgate_wire::{PolicyVersion, decode_record_body};
 use serde::{Deserialize, Serialize};
 
 use crate::extension::{KEYS_SINCE_0_2, KEYS_SINCE_0_3};
-use crate::{Extensions, KeyChain, Policy, PolicyError, SigningKey, Stage, VerifyingKey};
+use crate::{
+    Extensions, KeyChain, Operators, Policy, PolicyError, SigningKey, Stage, VerifyingKey,
+};
 
 /// The largest signed policy: room for about 500 hubs and connectors and 1,000 rules.
 pub const MAX_SIGNED_POLICY_BYTES: usize = 256 * 1024;
@@ -37,12 +39,16 @@ pub struct PolicyMetadata {
     pub description: String,
     /// Another text that some shops use instead.
     pub stage: Option<Stage>,
-    /// Who pushed the version, by their own account. It is empty in versions of earlier releases.
+    /// Who pushed the version. Only the audit record proves it.
     pub pushed_by: String,
     /// What signing has cut from the text, and from that of `stage`. Readers get the whole texts.
     pub extensions: [Extensions; 2],
     /// The same for the keys that release 0.2.1 does not know. They are cut first.
     pub newer_extensions: [Extensions; 2],
+    /// Who may diagnose a shop.
+    pub operators: Operators,
+    /// The key of the version's audit record in the store. It is empty in versions of earlier releases.
+    pub record_key: String,
 }
 
 /// A policy text with its version and signature. Clones share the bytes.

@@ -4,6 +4,7 @@
 //! sends `handover` to [replace](crate::handover) this one.
 
 mod address;
+mod audit;
 mod connected_shops;
 pub mod http;
 mod metrics;
@@ -25,6 +26,8 @@ use serde::{Deserialize, Serialize};
 use tracing::debug;
 
 use self::address::{bind_listener, check_peer, connect_stream};
+pub(crate) use self::audit::AuditService;
+pub use self::audit::{fetch_audit_evidence, submit_audit_request};
 pub(crate) use self::connected_shops::ConnectedShops;
 pub use self::http::read_token;
 pub(crate) use self::remote::start_http_server;
@@ -232,6 +235,8 @@ pub(crate) struct SnapshotSource {
     pub(crate) log: EventLog,
     /// Present in a hub.
     pub(crate) connected_shops: Option<ConnectedShops>,
+    /// Present in a hub.
+    pub(crate) audit: Option<std::sync::Arc<AuditService>>,
 }
 
 impl WorkerHandle {

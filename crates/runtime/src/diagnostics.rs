@@ -1,7 +1,7 @@
 //! Diagnoses that an operator runs on a shop from the centre.
 //!
 //! Hubs only relay the messages. A Noise NK handshake authenticates the shop and encrypts the
-//! exchange. The operator signs the command and the handshake's hash with the policy key, so a hub
+//! exchange. The operator signs the command and the handshake's hash, so a hub
 //! can neither read a result, nor forge or replay a command. The operator repeats each request
 //! until it is answered, and fetches the result in numbered parts.
 
@@ -14,10 +14,11 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use nestgate_policy::Signature;
+use nestgate_wire::PublicKey;
 use serde::{Deserialize, Serialize};
 
 pub use self::capture::Capture;
-pub use self::client::{Relay, run_diagnosis};
+pub use self::client::{Credentials, Relay, run_diagnosis};
 pub(crate) use self::server::start_diagnostic_server;
 pub use self::throughput::{Throughput, UplinkThroughput};
 
@@ -78,14 +79,19 @@ pub struct CaptureOptions {
 #[derive(Serialize, Deserialize)]
 struct Command {
     operation: Operation,
-    /// Who runs it, by their own account.
+    /// Who runs it. Only release 0.2.1 reads it, and a later one takes the name of the key.
     user: String,
 }
 
 #[derive(Serialize, Deserialize)]
 struct SignedCommand {
+    /// By the policy key, if the operator has that.
     signature: Signature,
     json: Vec<u8>,
+    /// The operator's own key, and its signature. Release 0.2.1 neither sends nor reads it.
+    operator: Option<(PublicKey, Signature)>,
+    /// A hub's signature that the audit trail has this capture.
+    receipt: Option<Signature>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -223,6 +223,7 @@ impl<'a> Supervisor<'a> {
             health: self.health.clone(),
             log: self.log.clone(),
             connected_shops: crate::admin::ConnectedShops::open(self.store, self.config)?,
+            audit: crate::admin::AuditService::open(self.store, self.config)?,
         };
         if let Some(address) = self.config.metrics_address {
             start_http_server(

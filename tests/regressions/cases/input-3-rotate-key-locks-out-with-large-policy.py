@@ -9,23 +9,20 @@ smaller.
 CONTROL=1 leaves 2,000 bytes of room.
 """
 
-import os
 import subprocess
 from pathlib import Path
 
 from harness.case import BINARY, IS_CONTROL, RUN_DIRECTORY, report_verdict
 
-SIZE = 256 * 1024 - (2000 if IS_CONTROL else 140)
+SIZE = 256 * 1024 - (2000 if IS_CONTROL else 190)
 
 
 def run_command(*arguments):
-    environment = {**os.environ, "NESTGATE_OPERATOR": "operator@example"}
     result = subprocess.run(
         [BINARY, *arguments],
         cwd=f"{RUN_DIRECTORY}/d",
         capture_output=True,
         text=True,
-        env=environment,
     )
     print(" ".join(arguments), "->", result.returncode, (result.stdout + result.stderr).strip())
     return result.returncode
@@ -35,7 +32,7 @@ subprocess.run([BINARY, "init", "d"], cwd=RUN_DIRECTORY, check=True, capture_out
 text = Path(f"{RUN_DIRECTORY}/d/policy.toml").read_text()
 with Path(f"{RUN_DIRECTORY}/d/large.toml").open("w") as file:
     file.write(text + "#" * (SIZE - len(text) - 1) + "\n")
-run_command("policy", "push", "large.toml")
+assert run_command("policy", "push", "large.toml") == 0, "set-up failed: no push"
 if run_command("policy", "rotate-key") != 0:
     run_command("policy", "rotate-key")
 statuses = [run_command("policy", "push", "policy.toml"), run_command("shops", "revoke", "shop-1")]

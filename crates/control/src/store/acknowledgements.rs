@@ -1,11 +1,11 @@
 //! The versions that gateways have acknowledged.
 //!
 //! A shop's name outlasts its device. So a table has a second entry for each shop, under its name
-//! and the identifier of its key.
+//! and the identifier of its key. A hub or a connector has a second one too, which release 0.2.1 lacks.
 
 use std::collections::BTreeMap;
 
-use nestgate_policy::Roster;
+use nestgate_policy::{Policy, Roster};
 use nestgate_wire::{PolicyVersion, PublicKey};
 
 use super::{ACKNOWLEDGEMENT_PREFIX, Store, decode_record, encode_record, hash_to_hex, retry_swap};
@@ -20,13 +20,7 @@ impl Store {
     /// The highest version that any hub or connector reports for each gateway. For a shop in
     /// `roster`, that excludes the versions of its previous devices.
     pub fn read_acknowledgements(&self, roster: &Roster) -> anyhow::Result<Acknowledgements> {
-        let mut merged = Acknowledgements::new();
-        for entry in self.backend.read_prefix(ACKNOWLEDGEMENT_PREFIX)? {
-            merge_acknowledgements(
-                &mut merged,
-                decode_record::<Acknowledgements>(&entry.value).unwrap_or_default(),
-            );
-        }
+        let mut merged = self.read_merged_tables()?;
         for shop in roster.iter() {
             let own_version = merged.remove(&format_device(&shop.name, shop.key));
             let prefix = format!("{}{SEPARATOR}", shop.name);
@@ -36,6 +30,35 @@ impl Store {
             merged.extend(own_version.max(by_name).map(|version| (shop.name.clone(), version)));
         }
         merged.retain(|name, _| !name.contains(SEPARATOR));
+        Ok(merged)
+    }
+
+    /// Fails if a hub or a connector has acknowledged its last version with release 0.2.1, which would
+    /// not admit a device that has enrolled with a helpdesk operator's token.
+    pub(super) fn check_request_support(&self) -> anyhow::Result<()> {
+        let (signed, versions) = (self.read_policy()?, self.read_merged_tables()?);
+        let policy = Policy::parse(signed.version(), signed.get_text()?)?;
+        let hubs = policy.hubs().iter().map(|hub| ("hub", &hub.name));
+        let gateways = hubs.chain(policy.connectors().iter().map(|it| ("connector", &it.name)));
+        let outdated = gateways
+            .filter(|(_, name)| versions.get(*name) > versions.get(&format_release_entry(name)));
+        let names = Vec::from_iter(outdated.map(|(role, name)| format!("the {role} {name:?}")));
+        anyhow::ensure!(
+            names.is_empty(),
+            "release 0.2.1 cannot enforce the role helpdesk; first upgrade {}",
+            names.join(", ")
+        );
+        Ok(())
+    }
+
+    fn read_merged_tables(&self) -> anyhow::Result<Acknowledgements> {
+        let mut merged = Acknowledgements::new();
+        for entry in self.backend.read_prefix(ACKNOWLEDGEMENT_PREFIX)? {
+            merge_acknowledgements(
+                &mut merged,
+                decode_record::<Acknowledgements>(&entry.value).unwrap_or_default(),
+            );
+        }
         Ok(merged)
     }
 
@@ -77,6 +100,11 @@ pub(super) fn merge_acknowledgements(
         let highest = table.entry(gateway).or_default();
         *highest = version.max(*highest);
     }
+}
+
+/// The name under which the hub or the connector `name` repeats its own version.
+pub(super) fn format_release_entry(name: &str) -> String {
+    format!("{name}{SEPARATOR}0.3")
 }
 
 fn format_device(name: &str, key: PublicKey) -> String {

@@ -85,7 +85,12 @@ pub(super) trait Backend: Send + Sync {
 
     /// Reads every key that starts with `prefix`, which is `directory/`. Gateways write these
     /// keys, so a malformed value is skipped.
-    fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>>;
+    fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
+        self.read_from(prefix, "")
+    }
+
+    /// Like [`read_prefix`](Self::read_prefix), without the names that sort before `start`.
+    fn read_from(&self, prefix: &str, start: &str) -> anyhow::Result<Vec<Entry>>;
 
     /// Lists the names of the keys that start with `prefix`, in any order.
     fn list_names(&self, prefix: &str) -> anyhow::Result<Vec<String>>;

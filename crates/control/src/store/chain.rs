@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use nestgate_policy::{KeyChain, Signature, SigningKey, VerifyingKey};
-use nestgate_wire::hash_with_label;
+use nestgate_policy::{KeyChain, Operators, Signature, SigningKey, VerifyingKey};
+use nestgate_wire::{decode_record_body, hash_with_label};
 use serde::{Deserialize, Serialize};
 
 use super::change_times::{ChangeTimes, MAX_SEQUENCE_COUNT, PackedTimes};
@@ -53,7 +53,7 @@ pub(super) enum CommitRecord {
     Absent,
     /// Of release 0.2.1, which names an ancestor by its sequence number alone.
     Unchained { times: PackedTimes, ancestry: Ancestry<u64>, signature: Signature },
-    /// `body` starts with [`PackedTimes`] and an [`Ancestry`]. A later release can append fields: a
+    /// `body` has [`PackedTimes`], an [`Ancestry`] and an [`Attribution`]. A later release can append fields: a
     /// client verifies, hashes, stores and relays the bytes as they are. The signature also covers
     /// `labels`, the table of the shops' labels.
     Chained { body: Vec<u8>, signature: Signature, labels: Vec<u8> },
@@ -81,17 +81,26 @@ impl CommitRecord {
         }
     }
 
-    fn decode_body(&self) -> Option<(PackedTimes, Ancestry)> {
+    fn decode_body(&self) -> Option<(PackedTimes, Ancestry, Attribution)> {
         match self {
             Self::Absent => None,
             Self::Unchained { times, ancestry, .. } => {
                 let Ancestry { start, last_restore, rotation_sequence, .. } = *ancestry;
                 let commits = ancestry.commits.iter().map(|it| (*it, Vec::new())).collect();
-                Some((times.clone(), Ancestry { start, commits, last_restore, rotation_sequence }))
+                let ancestry = Ancestry { start, commits, last_restore, rotation_sequence };
+                Some((times.clone(), ancestry, Attribution::default()))
             }
-            Self::Chained { body, .. } => Some(postcard::take_from_bytes(body).ok()?.0),
+            Self::Chained { body, .. } => decode_record_body(body),
         }
     }
+}
+
+/// Who may change the deployment, and where the audit trail ends.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Attribution {
+    pub(super) operators: Operators,
+    /// The key of the commit's audit record. It is empty in a commit of an earlier release.
+    pub(super) record_key: String,
 }
 
 /// A commit's sequence number, and the start of its hash. That is empty without a chained record.
@@ -177,11 +186,12 @@ impl SignedCommit {
         mut inventory: Inventory,
         times: &ChangeTimes,
         ancestry: &Ancestry,
+        attribution: &Attribution,
     ) -> anyhow::Result<Self> {
         let signature =
             key.sign_message(&build_inventory_message(&key_chain, sequence, &inventory)?);
         let signature = InventorySignature { key_chain, sequence, signature };
-        let body = postcard::to_vec(&(times.pack(), ancestry))?;
+        let body = postcard::to_vec(&(times.pack(), ancestry, attribution))?;
         let labels = encode_table(&inventory.shops)?;
         inventory.shops.iter_mut().for_each(|shop| shop.labels = Default::default());
         let message = [RECORD_LABEL, &hash_commit(&signature, &body, &labels)].concat();
@@ -212,8 +222,9 @@ impl SignedCommit {
     /// Decodes the record without any verification.
     pub(super) fn assume_signer(mut self, signer: VerifyingKey) -> Commit {
         let sequence = self.signature.as_ref().map_or(0, |it| it.sequence);
-        let (times, ancestry) = self.record.decode_body().unwrap_or_else(|| {
-            (PackedTimes::new(sequence), Ancestry { start: sequence, ..Ancestry::default() })
+        let (times, ancestry, attribution) = self.record.decode_body().unwrap_or_else(|| {
+            let ancestry = Ancestry { start: sequence, ..Ancestry::default() };
+            (PackedTimes::new(sequence), ancestry, Attribution::default())
         });
         let hash = match (&self.signature, &self.record) {
             (Some(signature), CommitRecord::Chained { body, labels, .. }) => {
@@ -223,7 +234,7 @@ impl SignedCommit {
             _ => Vec::new(),
         };
         let times = times.unpack(self.inventory.shops.len());
-        Commit { signed: self, signer, hash, times, ancestry }
+        Commit { signed: self, signer, hash, times, ancestry, attribution }
     }
 }
 
@@ -235,6 +246,7 @@ pub(super) struct Commit {
     hash: Vec<u8>,
     pub(super) times: ChangeTimes,
     pub(super) ancestry: Ancestry,
+    pub(super) attribution: Attribution,
 }
 
 impl Commit {
@@ -320,7 +332,15 @@ mod tests {
     fn sign_commit(parent: &Commit, sequence: u64) -> SignedCommit {
         let ancestry = Ancestry::from_parents(&[parent], sequence, false);
         let key = (&SigningKey::from_seed(KEY_SEED), KeyChain::default());
-        SignedCommit::new(key, sequence, Inventory::default(), &parent.times, &ancestry).unwrap()
+        SignedCommit::new(
+            key,
+            sequence,
+            Inventory::default(),
+            &parent.times,
+            &ancestry,
+            &parent.attribution,
+        )
+        .unwrap()
     }
 
     /// The commits have the sequence numbers 0, 2, 4 and so on.

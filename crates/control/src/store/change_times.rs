@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Identity, Inventory, InventoryShop};
+use super::{Change, Identity, Inventory, InventoryShop};
 
 /// The least difference between the sequence numbers of two commits. It reserves one for enrollments.
 pub(super) const MIN_SEQUENCE_STEP: u64 = 2;
@@ -85,6 +85,19 @@ impl Assignments {
 
     pub(super) fn for_listings<'a>(names: impl IntoIterator<Item = &'a String>) -> Self {
         Self { listed_names: names.into_iter().cloned().collect(), ..Self::default() }
+    }
+
+    /// What the audit trail calls a command with these assignments and `changes`.
+    pub(super) fn get_action(&self, changes: &[Change]) -> &'static str {
+        let has_field = |name| changes.iter().flat_map(|it| &it.fields).any(|it| it.field == name);
+        match () {
+            () if !self.listed_names.is_empty() => "import",
+            () if !self.revoked_names.is_empty() => "revoke",
+            () if has_field("disputed_key") => "resolve",
+            () if has_field("token") => "token",
+            () if changes.is_empty() => "sign-inventory",
+            () => "import",
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {

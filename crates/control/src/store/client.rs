@@ -14,6 +14,7 @@ use nestgate_node::{StoreEvent, StoreRequest};
 use nestgate_policy::{MAX_SHOPS, SignedPolicy};
 use nestgate_wire::{PolicyVersion, PublicKey, Role};
 
+use super::acknowledgements::format_release_entry;
 use super::backend::WatchScope;
 use super::disk::{PolicyFile, load_stored_policy};
 use super::inventory_follower::ViewChange;
@@ -263,6 +264,8 @@ impl Client {
                         let name =
                             own_key.as_ref().ok().and_then(|key| find_listed_name(config, *key));
                         gateway = name.unwrap_or(gateway);
+                        let entry = (format_release_entry(&gateway), version);
+                        merge_acknowledgements(&mut batch, (version.0 > 0).then_some(entry));
                     }
                     merge_acknowledgements(
                         &mut batch,

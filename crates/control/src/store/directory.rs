@@ -114,8 +114,9 @@ impl Backend for DirectoryBackend {
         Ok(file.map(|file| file.map_or_else(|revision| revision, |entry| entry.revision)))
     }
 
-    fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
-        let paths = self.list_files(prefix)?;
+    fn read_from(&self, prefix: &str, start: &str) -> anyhow::Result<Vec<Entry>> {
+        let (mut paths, start) = (self.list_files(prefix)?, self.root.join(prefix).join(start));
+        paths.retain(|path| *path >= start);
         let read_entry = |path: &PathBuf| Ok(self.read_file(path, u64::MAX)?.and_then(Result::ok));
         paths.iter().map(read_entry).filter_map(Result::transpose).collect()
     }

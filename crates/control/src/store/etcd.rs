@@ -199,8 +199,10 @@ impl Backend for EtcdBackend {
         Ok(response["kvs"].get(0).map(|pair| get_revision(pair, cluster_id)))
     }
 
-    fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
-        Ok(self.read_range(&encode_range(prefix))?.into_iter().flatten().collect())
+    fn read_from(&self, prefix: &str, start: &str) -> anyhow::Result<Vec<Entry>> {
+        let mut request = encode_range(prefix);
+        request["key"] = encode_key(&format!("{prefix}{start}")).into();
+        Ok(self.read_range(&request)?.into_iter().flatten().collect())
     }
 
     fn list_names(&self, prefix: &str) -> anyhow::Result<Vec<String>> {

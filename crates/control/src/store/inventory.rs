@@ -46,7 +46,7 @@ pub struct InventoryShop {
 }
 
 /// One field of a shop that differs between two inventories. An absent value is `None`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FieldChange {
     /// `enrollment`, `key`, `group`, `prefixes` or the name of a label.
     pub field: String,

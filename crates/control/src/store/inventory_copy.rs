@@ -6,7 +6,7 @@
 //!
 //! | copy | records |
 //! | --- | --- |
-//! | the file | the newest commit and the claims; the revoked keys that it lacks; its record and an empty table; the other commits |
+//! | the file | the newest commit and the claims; the revoked keys that it lacks; its record and an empty table; the other commits; the helpdesk's requests |
 //! | the proof | the newest commit and the claims; its record; the other commits |
 
 use std::collections::BTreeMap;
@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use nestgate_policy::VerifyingKey;
 
+use super::audit::SignedRecord;
 use super::chain::{Commit, CommitRecord, InventorySignature, SignedCommit};
 use super::claim::Claims;
 use super::disk::get_file_identity;
@@ -115,6 +116,7 @@ impl Store {
             encode_record(&(&verified.merged.inventory.revoked_keys - signed_keys))?,
             encode_record(&(&verified.get_newest().signed.record, MergedChanges::new()))?,
             others,
+            encode_record(&Vec::from_iter(verified.requests.iter().map(|it| &it.bytes)))?,
         ]
         .concat();
         if fs::read(path).is_ok_and(|saved| saved == bytes) {
@@ -169,14 +171,26 @@ pub fn load_stored_inventory(gateway: &GatewayConfig) -> Option<Inventory> {
 }
 
 /// An unreadable or forged copy counts as absent.
-fn load_inventory_copy(path: &Path, policy_key: VerifyingKey) -> Option<Arc<VerifiedInventory>> {
+pub(super) fn load_inventory_copy(
+    path: &Path,
+    policy_key: VerifyingKey,
+) -> Option<Arc<VerifiedInventory>> {
     let bytes = fs::read(path).ok()?;
     let (fields, rest) = split_record(&bytes).ok()?;
     let (revoked_keys, rest) = split_record(rest).unwrap_or_default();
     let ((record, _), rest) = split_record::<(_, MergedChanges)>(rest).unwrap_or_default();
     let copy = InventoryCopy::decode((fields, record), rest);
     let commits = Some(copy.verify_commits(None, policy_key)).filter(|it| !it.is_empty())?;
-    Some(Arc::new(VerifiedInventory::new(commits, copy.claims, &revoked_keys, None)))
+    let (_, rest) = split_record::<Vec<(CommitFields, CommitRecord)>>(rest).unwrap_or_default();
+    let requests = decode_record::<Vec<_>>(rest).unwrap_or_default().into_iter();
+    let requests = requests.filter_map(|bytes| SignedRecord::verify(bytes).ok().map(Arc::new));
+    Some(Arc::new(VerifiedInventory::new(
+        commits,
+        copy.claims,
+        requests.collect(),
+        &revoked_keys,
+        None,
+    )))
 }
 
 fn read_file_identity(path: &Path) -> Option<[u8; 8]> {

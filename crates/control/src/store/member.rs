@@ -77,7 +77,27 @@ pub fn renew_etcd_credentials(directory: &Path, operator: &EtcdConfig) -> anyhow
     };
     let member_count = members.len().max(operator.endpoints.len());
     let addresses = (0..member_count).map(find_address).collect::<anyhow::Result<Vec<_>>>()?;
-    write_directories(directory, &addresses, generate_seed(), Login::load(operator)?).map(drop)
+    write_directories(directory, &addresses, generate_seed(), Login::load(operator)?)?;
+    // Viewers and helpdesk operators have the gateways' certificate, and keep their own logins.
+    let gateway = build_client_config(&directory.join(GATEWAY_NAME), [].iter());
+    copy_certificates(&gateway, &directory.join("reader")).map(drop)
+}
+
+/// Copies the certificates and the key of `source`, but not its login, into `directory`.
+pub(super) fn copy_certificates(
+    source: &EtcdConfig,
+    directory: &Path,
+) -> anyhow::Result<EtcdConfig> {
+    create_directory(directory)?;
+    let copy = build_client_config(directory, [].iter());
+    for (from, to) in [
+        (&source.ca_file, &copy.ca_file),
+        (&source.certificate_file, &copy.certificate_file),
+        (&source.key_file, &copy.key_file),
+    ] {
+        fs::copy(from, to).with_context(|| format!("cannot copy {}", from.display()))?;
+    }
+    Ok(copy)
 }
 
 /// The credentials to give to hubs and connectors. An external cluster, or one without logins, has
@@ -295,7 +315,7 @@ struct MemberFile {
     members: Vec<SocketAddr>,
 }
 
-fn build_client_config<'a>(
+pub(super) fn build_client_config<'a>(
     directory: &Path,
     addresses: impl Iterator<Item = &'a SocketAddr>,
 ) -> EtcdConfig {

@@ -1,10 +1,14 @@
 //! Reads and commits policy versions.
 
 use anyhow::{Context, ensure};
-use nestgate_policy::{KeyChain, PolicyMetadata, SignedPolicy, SigningKey, Stage};
+use nestgate_policy::{KeyChain, Operators, PolicyMetadata, SignedPolicy, SigningKey, Stage};
 use nestgate_wire::PolicyVersion;
 
+use super::audit::{
+    AUDIT_PREFIX, Content, SignedRecord, StateId, Transition, describe_push, format_key,
+};
 use super::backend::{Entry, Precondition};
+use super::operators::{Amendment, identify_administrator};
 use super::{POLICY_KEY, Store, get_unix_time, retry_swap};
 
 const NO_POLICY_MESSAGE: &str = "the store has no policy; run `nestgate policy push`";
@@ -12,8 +16,6 @@ pub(super) const HISTORY_PREFIX: &str = "history/";
 /// The most superseded versions that are kept. Of the largest size, they take an eighth of etcd's
 /// default quota.
 const MAX_HISTORY_LENGTH: usize = 1000;
-/// The most characters of an operator's name that a version records.
-const MAX_OPERATOR_NAME_LENGTH: usize = 128;
 
 /// What a push commits besides the text.
 #[derive(Clone, Debug, Default)]
@@ -27,26 +29,62 @@ pub struct PushOptions {
     pub description: String,
     /// Another text for the canary shops.
     pub stage: Option<Stage>,
+    /// Whether the audit trail calls it a rollback.
+    pub is_rollback: bool,
 }
 
 impl PushOptions {
-    /// Signs `text` as a push with these options does.
-    pub fn sign_policy(
+    /// The options that push the text of `current` again, unless another push intervenes.
+    pub(super) fn for_repetition(current: &SignedPolicy, description: &str) -> Self {
+        Self {
+            version: Some(PolicyVersion(current.version().0.saturating_add(1))),
+            description: description.to_owned(),
+            stage: current.get_metadata().and_then(|it| it.stage.clone()),
+            ..Self::default()
+        }
+    }
+}
+
+/// What a push takes from the administrator and the newest commit.
+pub(super) struct PolicySigner<'a> {
+    pub(super) name: &'a str,
+    pub(super) key: &'a SigningKey,
+    pub(super) key_chain: &'a KeyChain,
+    pub(super) operators: &'a Operators,
+}
+
+impl PolicySigner<'_> {
+    /// Fails if the text of `current` could not be pushed again with `description`.
+    pub(super) fn check_size(
         &self,
-        key: &SigningKey,
-        key_chain: &KeyChain,
+        current: &SignedPolicy,
+        description: &str,
+    ) -> anyhow::Result<()> {
+        let options = PushOptions::for_repetition(current, description);
+        let signed = self.sign_policy(&options, current.version(), current.get_text()?, None);
+        let result = signed.verify(&self.key.derive_verifying_key());
+        result.map(drop).context("nothing has changed; push a smaller policy first")
+    }
+
+    /// Without `record_key`, the result has one of the same length.
+    fn sign_policy(
+        &self,
+        options: &PushOptions,
         version: PolicyVersion,
         text: &str,
+        record_key: Option<&str>,
     ) -> SignedPolicy {
         let metadata = PolicyMetadata {
-            key_chain: key_chain.clone(),
+            key_chain: self.key_chain.clone(),
             pushed_at: get_unix_time().as_secs(),
-            description: self.description.clone(),
-            stage: self.stage.clone(),
-            pushed_by: get_operator_name(),
+            description: options.description.clone(),
+            stage: options.stage.clone(),
+            pushed_by: self.name.to_owned(),
+            operators: self.operators.clone(),
+            record_key: record_key.map_or_else(|| format_key(AUDIT_PREFIX, 0, &[]), str::to_owned),
             ..PolicyMetadata::default()
         };
-        SignedPolicy::sign_with_metadata(key, version, text, Some(metadata))
+        SignedPolicy::sign_with_metadata(self.key, version, text, Some(metadata))
     }
 }
 
@@ -97,6 +135,11 @@ impl PolicyState {
         }
     }
 
+    /// The newest policy of the store and the copies.
+    pub(super) fn into_newest(self) -> Option<SignedPolicy> {
+        self.lost.or(self.stored)
+    }
+
     pub(super) fn into_policy(self) -> anyhow::Result<SignedPolicy> {
         self.check_integrity()?;
         self.stored.context(NO_POLICY_MESSAGE)
@@ -111,8 +154,7 @@ impl Store {
 
     /// The newest policy of the store and the copies, unverified, even after a restore.
     pub fn read_newest_policy(&self) -> anyhow::Result<SignedPolicy> {
-        let state = self.read_policy_state()?;
-        state.lost.or(state.stored).context(NO_POLICY_MESSAGE)
+        self.read_policy_state()?.into_newest().context(NO_POLICY_MESSAGE)
     }
 
     pub(super) fn read_policy_state(&self) -> anyhow::Result<PolicyState> {
@@ -183,21 +225,28 @@ impl Store {
         options: PushOptions,
         mut check: impl FnMut(&SignedPolicy) -> anyhow::Result<()>,
     ) -> anyhow::Result<PolicyVersion> {
-        // Gateways require a signed inventory as soon as the policy has metadata.
-        let state = self.commit_inventory(
-            key,
-            None,
-            options.after_restore.is_some(),
-            &Default::default(),
-            |_| Ok(()),
-        )?;
-        let key_chain = state.get_newest().get_key_chain();
-        let sign_text = |version| options.sign_policy(key, &key_chain, version, text);
-        let policy = sign_text(PolicyVersion(1)).verify(&key.derive_verifying_key())?;
-        state.merged.inventory.check_against_policy(&policy)?;
-        let first_key = key_chain.list_retired_keys().first().copied().unwrap_or(self.policy_key);
         let signed = retry_swap(POLICY_KEY, || {
+            // It is read first, so that the push cannot replace a version that has newer operators.
+            let revision = self.backend.read_revision(POLICY_KEY)?;
+            // Gateways require a signed inventory as soon as the policy has metadata.
+            let amendment = options.after_restore.map_or(Amendment::None, |_| Amendment::Forced);
+            let verified =
+                self.commit_inventory(key, amendment, &Default::default(), |_| Ok(()))?;
+            let operators = &self.select_operators(&verified)?;
+            let (name, policy_key) = &identify_administrator(key, &verified, operators)?;
+            let key_chain = &verified.get_newest().get_key_chain();
+            let signer = PolicySigner { name, key: policy_key, key_chain, operators };
+            let sign_text =
+                |version, record_key| signer.sign_policy(&options, version, text, record_key);
+            let public_key = policy_key.derive_verifying_key();
+            let policy = sign_text(PolicyVersion(1), None).verify(&public_key)?;
+            verified.merged.inventory.check_against_policy(&policy)?;
+            let first_key =
+                key_chain.list_retired_keys().first().copied().unwrap_or(self.policy_key);
             let state = self.read_policy_state()?;
+            if state.revision != revision {
+                return Ok(None);
+            }
             if options.after_restore.is_none() {
                 state.check_integrity()?;
             }
@@ -205,7 +254,7 @@ impl Store {
             for previous in state.stored.iter().chain(&state.lost) {
                 previous.verify(&first_key).context("the store's current policy")?;
                 let signer = key_chain.find_signer(previous.find_signer(&first_key));
-                ensure!(signer == key.derive_verifying_key(), "the policy key is now {signer}");
+                ensure!(signer == public_key, "the policy key is now {signer}");
                 // Only committed versions enter the history, so concurrent writes are identical.
                 let history_key = format!("{HISTORY_PREFIX}{}", previous.version());
                 self.backend.write(&history_key, previous.as_bytes())?;
@@ -213,12 +262,21 @@ impl Store {
             }
             let version = options.version.unwrap_or(PolicyVersion(current.0.saturating_add(1)));
             ensure!(version > current, StaleVersion { requested: version, current });
-            state.lost.as_ref().or(state.stored.as_ref()).map(&mut check).transpose()?;
-            let signed = sign_text(version);
-            let preconditions = [Precondition::new(POLICY_KEY, state.revision)];
-            let is_committed =
-                self.backend.commit_value(POLICY_KEY, signed.as_bytes(), &preconditions)?;
-            Ok(is_committed.then_some(signed))
+            let previous = state.into_newest();
+            previous.as_ref().map(&mut check).transpose()?;
+            let draft = sign_text(version, None);
+            let states =
+                (previous.as_ref().map(StateId::from_policy), StateId::from_policy(&draft));
+            let changes = Vec::from_iter(describe_push(previous.as_ref(), &draft));
+            let parents = self.list_audit_parents(&verified, previous.as_ref())?;
+            let action = if options.is_rollback { "rollback" } else { "push" };
+            let transition = Transition::new(action, parents, states, &changes)?;
+            let record = SignedRecord::sign(name, key, Content::Commit(transition))?;
+            let signed = signer.sign_policy(&options, version, text, Some(&record.key));
+            let preconditions = [Precondition::new(POLICY_KEY, revision)];
+            let commit =
+                || self.backend.commit_value(POLICY_KEY, signed.as_bytes(), &preconditions);
+            Ok(self.commit_with_record(&record, commit)?.then_some(signed))
         })?;
         self.save_policy_copy(&signed);
         if let Err(error) = self.prune_history() {
@@ -240,17 +298,4 @@ impl Store {
 
 fn decode_policy(entry: &Entry) -> anyhow::Result<SignedPolicy> {
     SignedPolicy::from_bytes(entry.value.clone()).context("cannot decode a policy in the store")
-}
-
-/// `NESTGATE_OPERATOR`, or else `USER@HOST` with the user who invoked `sudo`, if there is one.
-pub fn get_operator_name() -> String {
-    let read_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
-    let name = read_variable("NESTGATE_OPERATOR").unwrap_or_else(|| {
-        let user_id = nix::unistd::getuid();
-        let user = read_variable("SUDO_USER")
-            .or_else(|| Some(nix::unistd::User::from_uid(user_id).ok()??.name))
-            .unwrap_or_else(|| user_id.to_string());
-        format!("{user}@{}", nix::unistd::gethostname().unwrap_or_default().display())
-    });
-    name.chars().filter(|it| !it.is_control()).take(MAX_OPERATOR_NAME_LENGTH).collect()
 }

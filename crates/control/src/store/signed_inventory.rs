@@ -10,14 +10,25 @@ use anyhow::{Context, ensure};
 use nestgate_policy::{KeyChain, Policy, SigningKey};
 use tracing::{debug, warn};
 
+use super::audit::{
+    Content, SignedRecord, StateId, Transition, describe_operator_changes, describe_rotation,
+    describe_shop_changes,
+};
 use super::backend::Precondition;
-use super::chain::{Ancestry, Commit, SignedCommit, sort_commits};
+use super::chain::{Ancestry, Attribution, Commit, SignedCommit, sort_commits};
 use super::change_times::{Assignments, MIN_SEQUENCE_STEP};
 use super::claim::{Claim, Claims, add_claims};
 use super::inventory_patch::{InventoryCache, StoredInventory};
 use super::merge::is_head;
+use super::operators::{Amendment, identify_administrator};
+use super::policies::PolicySigner;
+use super::requests::{REQUEST_MARKER_KEY, iter_requested_tokens};
 use super::verified_inventory::VerifiedInventory;
 use super::{INVENTORY_KEY, Inventory, POLICY_KEY, Store, get_unix_time, retry_swap};
+
+/// How often a commit starts again to include a concurrent request. A later attempt voids that request,
+/// so that a helpdesk operator cannot keep administrators from committing.
+const MAX_YIELDING_ATTEMPTS: usize = 10;
 
 /// The result of one read.
 pub(super) struct InventoryState {
@@ -60,7 +71,8 @@ impl Store {
         mut modify: impl FnMut(&mut Inventory) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let mut output = None;
-        self.commit_inventory(key, None, !assignments.is_empty(), assignments, |inventory| {
+        let amendment = if assignments.is_empty() { Amendment::None } else { Amendment::Forced };
+        self.commit_inventory(key, amendment, assignments, |inventory| {
             output = Some(modify(inventory)?);
             self.validate_inventory(inventory)
         })?;
@@ -72,31 +84,28 @@ impl Store {
         inventory.validate(self.find_policy()?.as_ref())
     }
 
-    /// Retires `key`, and signs the inventory with `next_key`. A push with `next_key` must follow.
-    pub fn rotate_key(&self, key: &SigningKey, next_key: &SigningKey) -> anyhow::Result<()> {
-        self.commit_inventory(key, Some(next_key), true, &Assignments::default(), |_| Ok(()))
-            .map(drop)
-    }
-
-    /// Writes nothing if the store has the signed result already, unless `is_forced`.
+    /// Commits as the administrator with `key`, with an audit record of every change. Without an
+    /// `amendment`, it writes nothing if the store has the signed result already.
     pub(super) fn commit_inventory(
         &self,
         key: &SigningKey,
-        next_key: Option<&SigningKey>,
-        is_forced: bool,
+        amendment: Amendment<'_>,
         assignments: &Assignments,
         mut modify: impl FnMut(&mut Inventory) -> anyhow::Result<()>,
     ) -> anyhow::Result<Arc<VerifiedInventory>> {
         self.backend.restrict_gateways()?;
+        let mut attempt_count = 0;
         retry_swap(INVENTORY_KEY, || {
+            attempt_count += 1;
+            let marker_revision = self.backend.read_revision(REQUEST_MARKER_KEY)?;
             let InventoryState { verified, stored, is_rejected, has_proof, .. } =
                 self.read_inventory_state()?;
             let newest = verified.get_newest();
-            let (mut key_chain, signer) = (newest.get_key_chain(), newest.signer);
-            ensure!(
-                signer == key.derive_verifying_key(),
-                "`signing_key_file` is not the secret half of the current policy key, {signer}"
-            );
+            let previous_operators = self.select_operators(&verified)?;
+            let (name, policy_key) = identify_administrator(key, &verified, &previous_operators)?;
+            let mut operators = previous_operators.clone();
+            let next_key = amendment.apply_to(&mut operators, key, &policy_key)?;
+            let mut key_chain = newest.get_key_chain();
             let first_key = key_chain.list_retired_keys().first().copied();
             // The store of another deployment has an invalid inventory too.
             if is_rejected && let Some(policy) = self.find_policy()? {
@@ -110,6 +119,12 @@ impl Store {
             // A change back to the signed value must still override the lost change.
             let is_unchanged =
                 inventory == *newest.get_inventory() && inventory == previous_inventory;
+            let is_forced = match amendment {
+                Amendment::None | Amendment::SetOperator { .. } | Amendment::RemoveOperator(_) => {
+                    operators != previous_operators || !verified.requests.is_empty()
+                }
+                Amendment::Forced | Amendment::Rotation(_) | Amendment::Event(..) => true,
+            };
             if is_signed && is_unchanged && heads.len() == 1 && !is_rejected && !is_forced {
                 return Ok(Some(verified));
             }
@@ -117,25 +132,58 @@ impl Store {
             let previous = if next_key.is_some() { 0 } else { newest.get_sequence() };
             let sequence =
                 previous.saturating_add(MIN_SEQUENCE_STEP).max(get_unix_time().as_millis() as u64);
-            let is_restored = is_rejected || self.read_policy_state()?.check_integrity().is_err();
+            let policy_state = self.read_policy_state()?;
+            let is_restored = is_rejected || policy_state.check_integrity().is_err();
             let mut ancestry = Ancestry::from_parents(&heads, sequence, is_restored);
-            if let Some(next_key) = next_key {
+            if let Some(next_key) = &next_key {
                 ensure!(
                     inventory.disputes.is_empty(),
                     "a rotation would end the suspension of disputed shops; run `nestgate shops resolve` first"
                 );
-                key_chain.add_rotation(key, next_key.derive_verifying_key())?;
+                key_chain.add_rotation(&policy_key, next_key.derive_verifying_key())?;
                 ancestry.rotation_sequence = sequence;
             }
             let inventories = [&verified.merged.inventory, &previous_inventory, &inventory];
             let times = verified.merged.times.build_successor(inventories, assignments, sequence);
             let preconditions = self.read_claim_preconditions(&previous_inventory, &inventory)?;
-            let Some(preconditions) = preconditions else { return Ok(None) };
+            let Some(mut preconditions) = preconditions else { return Ok(None) };
+            if attempt_count <= MAX_YIELDING_ATTEMPTS {
+                preconditions.push(Precondition::new(REQUEST_MARKER_KEY, marker_revision));
+            }
+
+            let policy = policy_state.into_newest();
+            let signing_key = next_key.as_ref().unwrap_or(&policy_key);
+            let signer = signing_key.derive_verifying_key();
+            if next_key.is_some() || operators != previous_operators {
+                let signer = PolicySigner {
+                    name: &name,
+                    key: signing_key,
+                    key_chain: &key_chain,
+                    operators: &operators,
+                };
+                policy
+                    .iter()
+                    .try_for_each(|it| signer.check_size(it, amendment.get_description()))?;
+            }
+            let mut changes = describe_shop_changes(&previous_inventory, &inventory);
+            let action = amendment.get_action().unwrap_or_else(|| assignments.get_action(&changes));
+            changes.extend(describe_operator_changes(&previous_operators, &operators));
+            changes.extend(describe_rotation([newest.signer, signer]));
+            changes.extend(amendment.describe_event());
+            let states =
+                (StateId::from_commit(newest), StateId::from_inventory(sequence, &inventory));
+            let parents = self.list_audit_parents(&verified, policy.as_ref())?;
+            let transition = Transition::new(action, parents, states, &changes)?;
+            let record = SignedRecord::sign(&name, key, Content::Commit(transition))?;
+
             inventory.disputes.clear();
-            let key = next_key.unwrap_or(key);
+            let attribution = Attribution { operators, record_key: record.key.clone() };
+            let keys = (signing_key, key_chain);
             let signed =
-                SignedCommit::new((key, key_chain), sequence, inventory, &times, &ancestry)?;
-            if !self.swap_inventory(&stored, &signed, preconditions)? {
+                SignedCommit::new(keys, sequence, inventory, &times, &ancestry, &attribution)?;
+            if !self.commit_with_record(&record, || {
+                self.swap_inventory(&stored, &signed, preconditions)
+            })? {
                 return Ok(None);
             }
             if !is_signed && stored.revision.is_some() {
@@ -146,11 +194,16 @@ impl Store {
             if let Err(error) = self.delete_old_claims() {
                 debug!("old enrollments remain until the next change: {error:#}");
             }
-            let commit = Arc::new(signed.assume_signer(key.derive_verifying_key()));
+            let commit = Arc::new(signed.assume_signer(signer));
             let commits = [commit].into_iter().chain(verified.commits.iter().cloned()).collect();
             let claims = verified.claims.clone();
-            let verified =
-                Arc::new(VerifiedInventory::new(commits, claims, &Default::default(), None));
+            let verified = Arc::new(VerifiedInventory::new(
+                commits,
+                claims,
+                Vec::new(),
+                &Default::default(),
+                None,
+            ));
             if has_proof
                 && verified.commits.len() == 1
                 && let Err(error) = self.delete_inventory_proof()
@@ -174,6 +227,7 @@ impl Store {
         if self.is_operator
             && known.is_none_or(|known| {
                 known.commits != state.verified.commits
+                    || known.requests.len() != state.verified.requests.len()
                     || list_revoked_keys(&known) != list_revoked_keys(&state.verified)
             })
             && let Err(error) = self.save_newest_inventory()
@@ -219,8 +273,9 @@ impl Store {
 
         // The store can have the refused claim of a token that a descendant has removed.
         let heads = Vec::from_iter(commits.iter().filter(|it| is_head(it, &commits)));
-        let tokens =
-            Vec::from_iter(heads.iter().flat_map(|it| it.get_inventory().iter_unused_tokens()));
+        let requests = self.read_requests(known.as_ref().map_or(&[], |it| &it.requests), &heads)?;
+        let tokens = heads.iter().flat_map(|it| it.get_inventory().iter_unused_tokens());
+        let tokens = Vec::from_iter(tokens.chain(iter_requested_tokens(&requests)));
         let stored_claims = self.read_claims(&tokens)?;
         let mut claims = known.as_ref().map(|it| it.claims.clone()).unwrap_or_default();
         let mut has_new_claim = add_claims(&mut claims, tokens, &stored_claims);
@@ -235,8 +290,13 @@ impl Store {
             known.map(|it| it.build_inventory().revoked_keys).unwrap_or_default();
         revoked_keys.extend(stored_commit.iter().flat_map(|it| &it.get_inventory().revoked_keys));
         commits.retain(|it| it.signed.signature.is_some() || !is_rejected);
-        let verified =
-            Arc::new(VerifiedInventory::new(commits, claims, &revoked_keys, policy.as_ref()));
+        let verified = Arc::new(VerifiedInventory::new(
+            commits,
+            claims,
+            requests,
+            &revoked_keys,
+            policy.as_ref(),
+        ));
 
         let mut lost_commits = verified.commits.clone();
         lost_commits.retain(|it| stored_commit.as_ref().ok() != Some(it));

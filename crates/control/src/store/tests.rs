@@ -1,5 +1,7 @@
 //! Interleavings of two writers that a real store produces only by chance.
 
+mod roles;
+
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -35,8 +37,8 @@ where
         self.inner.read_revision(key)
     }
 
-    fn read_prefix(&self, prefix: &str) -> anyhow::Result<Vec<Entry>> {
-        self.inner.read_prefix(prefix)
+    fn read_from(&self, prefix: &str, start: &str) -> anyhow::Result<Vec<Entry>> {
+        self.inner.read_from(prefix, start)
     }
 
     fn list_names(&self, prefix: &str) -> anyhow::Result<Vec<String>> {
@@ -173,8 +175,8 @@ fn commit_that_removes_tokens_keeps_an_enrollment_made_after_its_read() {
         let claim = Mutex::new(Some(Claim::new(&token_keys[0], create_device_key(200))));
         let hub = open_store(&directory, "other-hub");
         let write_count = AtomicUsize::new(0);
-        // The write before the commit of many shops is that of a new base.
-        let commit_index = usize::from(shop_count > 1);
+        // The audit record precedes the commit, and so does the new base of many shops.
+        let commit_index = 1 + usize::from(shop_count > 1);
         let operator = open_intercepted_store(&directory, move |inner, write| {
             if write_count.fetch_add(1, Ordering::Relaxed) == commit_index {
                 hub.record_claim(&mut None, &claim.lock().unwrap().take().unwrap(), &[])?;
@@ -801,8 +803,14 @@ fn commit_future_sequence(operator: &Store) {
     let newest = verified.get_newest();
     let ancestry = Ancestry::from_parents(&[newest], sequence, false);
     let key = (&create_policy_key(), KeyChain::default());
-    let signed =
-        SignedCommit::new(key, sequence, newest.get_inventory().clone(), &newest.times, &ancestry);
+    let signed = SignedCommit::new(
+        key,
+        sequence,
+        newest.get_inventory().clone(),
+        &newest.times,
+        &ancestry,
+        &newest.attribution,
+    );
     let stored = operator.read_stored_inventory(&mut operator.lock_cache()).unwrap();
     assert!(operator.swap_inventory(&stored, &signed.unwrap(), Vec::new()).unwrap());
 }

@@ -3,14 +3,16 @@
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
-use nestgate_policy::{InventoryVersion, Policy};
+use nestgate_policy::{InventoryVersion, Operators, Policy, SignedPolicy, VerifyingKey};
 use nestgate_wire::PublicKey;
 
 use super::Inventory;
+use super::audit::SignedRecord;
 use super::chain::Commit;
 use super::claim::Claims;
 use super::enrolled_inventory::EnrolledInventory;
 use super::merge::{MergedInventory, is_head};
+use super::requests::iter_requested_tokens;
 
 /// The most commits that a client keeps until a later one has their changes.
 pub(super) const MAX_COMMIT_COUNT: usize = 5;
@@ -19,8 +21,11 @@ pub(super) const MAX_COMMIT_COUNT: usize = 5;
 pub(super) struct VerifiedInventory {
     /// The newest first. The others have a change, a revocation or a claim that it lacks.
     pub(super) commits: Vec<Arc<Commit>>,
-    /// Authentic claims of the commits' unused tokens.
+    /// Authentic claims of the unused tokens of the commits and the requests.
     pub(super) claims: Claims,
+    /// The valid requests of helpdesk operators, in the order in which this client has found them.
+    pub(super) requests: Vec<Arc<SignedRecord>>,
+    pub(super) operators: Operators,
     pub(super) merged: MergedInventory,
 }
 
@@ -28,16 +33,25 @@ impl VerifiedInventory {
     /// `commits` has the newest first. The result has at least `revoked_keys` revoked.
     pub(super) fn new(
         mut commits: Vec<Arc<Commit>>,
-        mut claims: Claims,
+        claims: Claims,
+        mut requests: Vec<Arc<SignedRecord>>,
         revoked_keys: &BTreeSet<PublicKey>,
         policy: Option<&Policy>,
     ) -> Self {
         let merged = MergedInventory::new(&mut commits, &claims, policy);
         commits.truncate(MAX_COMMIT_COUNT);
-        let tokens = commits.iter().flat_map(|it| it.get_inventory().iter_unused_tokens());
+        let mut operators = Operators::default();
+        for head in commits.iter().filter(|it| is_head(it, &commits)) {
+            operators.merge_branch(&head.attribution.operators);
+        }
+        let mut verified = Self { commits, claims, requests: Vec::new(), operators, merged };
+        verified.retain_valid_requests(&mut requests);
+        let tokens = verified.commits.iter().flat_map(|it| it.get_inventory().iter_unused_tokens());
+        let tokens = tokens.chain(iter_requested_tokens(&requests));
         let token_keys: HashSet<_> = tokens.map(|token| token.public_key).collect();
-        claims.retain(|token_key, _| token_keys.contains(token_key));
-        let mut verified = Self { commits, claims, merged };
+        verified.claims.retain(|token_key, _| token_keys.contains(token_key));
+        verified.merged.apply_requests(&requests, &verified.claims);
+        verified.requests = requests;
         if !revoked_keys.is_subset(&verified.merged.inventory.revoked_keys) {
             let unproven_keys = revoked_keys - &verified.build_inventory().revoked_keys;
             verified.merged.inventory.revoked_keys.extend(unproven_keys);
@@ -48,6 +62,19 @@ impl VerifiedInventory {
 
     pub(super) fn get_newest(&self) -> &Commit {
         &self.commits[0]
+    }
+
+    /// The policy key before the first rotation, which verifies every version.
+    pub(super) fn get_first_key(&self) -> VerifyingKey {
+        let newest = self.get_newest();
+        newest.get_key_chain().list_retired_keys().first().copied().unwrap_or(newest.signer)
+    }
+
+    /// The operators. If every copy of the newest commit lacks its record, they are those of `policy`.
+    pub(super) fn select_operators(&self, policy: Option<&SignedPolicy>) -> Operators {
+        let metadata = policy.and_then(SignedPolicy::get_metadata);
+        let metadata = metadata.filter(|_| self.get_newest().lacks_record());
+        metadata.map_or(&self.operators, |it| &it.operators).clone()
     }
 
     /// The parents of the next commit, the newest first. There are several after a fork.

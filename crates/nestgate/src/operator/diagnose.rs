@@ -9,16 +9,17 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use nestgate_control::store::get_operator_name;
+use nestgate_control::store::{Actor, Store};
 use nestgate_node::DiagnosticMessage;
-use nestgate_policy::{HubAddress, ShopRecord, SigningKey, is_same_name};
+use nestgate_policy::{HubAddress, OperatorRole, ShopRecord, SigningKey, is_same_name};
 use nestgate_runtime::admin::{Snapshot, relay_diagnostic};
 use nestgate_runtime::diagnostics::{
-    Capture, CaptureOptions, MAX_CAPTURE_COUNT, MAX_CAPTURE_DURATION, MAX_TEST_DURATION, Operation,
-    Relay, Throughput, ThroughputOptions, UplinkThroughput, run_diagnosis,
+    Capture, CaptureOptions, Credentials, MAX_CAPTURE_COUNT, MAX_CAPTURE_DURATION,
+    MAX_TEST_DURATION, Operation, Relay, Throughput, ThroughputOptions, UplinkThroughput,
+    run_diagnosis,
 };
 
-use super::{Operator, OperatorArguments};
+use super::{Operator, OperatorArguments, submit_request};
 use crate::output::{format_table, join_items, print_line};
 use crate::status::sampler::Sampler;
 
@@ -90,7 +91,9 @@ struct CaptureArguments {
 /// One shop, and the way to it.
 struct RemoteShop<'a> {
     relay: HubRelay<'a>,
-    signing_key: SigningKey,
+    store: &'a Store,
+    key: SigningKey,
+    actor: Actor,
 }
 
 struct HubRelay<'a> {
@@ -105,7 +108,9 @@ pub(super) fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let sampler = Sampler::for_fleet(&operator.config, None)?;
     let shop = sampler.fleet.find_shop(&arguments.shop)?;
     let relay = HubRelay { sampler: &sampler, shop, hub: None };
-    let mut shop = RemoteShop { relay, signing_key: operator.read_signing_key()? };
+    let (store, key) = (&operator.store, operator.read_signing_key()?);
+    let actor = store.identify_operator(&key, OperatorRole::Helpdesk)?;
+    let mut shop = RemoteShop { relay, store, key, actor };
     match arguments.command {
         Command::Status { json } => crate::status::print_snapshots(|| shop.fetch_snapshot(), json),
         Command::Throughput(arguments) => test_uplinks(&mut shop, &arguments),
@@ -200,9 +205,25 @@ fn parse_duration(text: &str, max: Duration) -> anyhow::Result<Duration> {
 
 impl RemoteShop<'_> {
     fn run_operation(&mut self, operation: Operation) -> anyhow::Result<Vec<u8>> {
-        let shop = self.relay.shop;
-        run_diagnosis(&mut self.relay, &shop.key, &self.signing_key, get_operator_name(), operation)
-            .with_context(|| shop.name.clone())
+        let Self { relay, store, key, actor } = self;
+        let HubRelay { sampler, shop, .. } = *relay;
+        let record_capture = &|hash: &[u8], command: &str| {
+            let submit = &|request: &[u8]| submit_request(sampler, request);
+            let receipt = match actor.policy_key {
+                Some(_) => store.record_capture(key, &shop.name, command).map(|()| None),
+                None => store.request_capture(key, submit, &shop.name, (hash, command)),
+            };
+            receipt.context("cannot record the capture in the audit trail")
+        };
+        let result =
+            run_diagnosis(relay, &shop.key, &Credentials { key, actor, record_capture }, operation);
+        result.map_err(|error| match error.to_string().contains("current policy key") {
+            true if actor.policy_key.is_none() => anyhow::anyhow!(
+                "the shop {:?} cannot enforce the role helpdesk; upgrade it from release 0.2.1, or wait until it has the current policy",
+                shop.name
+            ),
+            _ => error.context(shop.name.clone()),
+        })
     }
 
     fn fetch_snapshot(&mut self) -> anyhow::Result<Snapshot> {

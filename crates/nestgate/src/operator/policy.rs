@@ -199,7 +199,7 @@ fn roll_back_policy(
     }
     // The number makes the push fail if another one has changed the gateways since the read.
     let version = Some(get_next_version(&signed));
-    let options = PushOptions { version, description, ..PushOptions::default() };
+    let options = PushOptions { version, description, is_rollback: true, ..PushOptions::default() };
     push_policy(operator, &text, &Policy::parse(current.version(), &text)?, options, force)
 }
 
@@ -254,6 +254,7 @@ fn print_history(operator: &Operator, limit: usize, json: bool) -> anyhow::Resul
     for version in earlier.filter(|version| *version < current_version).take(limit) {
         versions.push(operator.store.read_policy_version(version)?);
     }
+    let authors = operator.store.find_authors(&versions)?;
     let (mut rows, mut entries) = (Vec::new(), Vec::new());
     for (index, signed) in versions.iter().enumerate().take(limit) {
         operator.verify_policy(signed)?;
@@ -268,17 +269,22 @@ fn print_history(operator: &Operator, limit: usize, json: bool) -> anyhow::Resul
             humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(it.pushed_at)).to_string()
         });
         let description = metadata.map_or("", |metadata| &metadata.description);
-        let pushed_by = metadata.map(|it| it.pushed_by.as_str()).filter(|name| !name.is_empty());
+        let claimed_name = metadata.map(|it| it.pushed_by.as_str()).filter(|name| !name.is_empty());
+        let (pushed_by, is_verified) =
+            (authors[index].as_deref().or(claimed_name), authors[index].is_some());
         entries.push(json!({
             "version": signed.version(), "pushed_at": pushed_at, "pushed_by": pushed_by,
-            "staged": stage.is_some(),
+            "is_verified": is_verified, "staged": stage.is_some(),
             "added_lines": added, "removed_lines": removed, "description": description,
         }));
         let pushed_at = pushed_at.unwrap_or("-".to_owned());
         rows.push([
             signed.version().to_string(),
             pushed_at,
-            pushed_by.unwrap_or("-").to_owned(),
+            match pushed_by {
+                Some(name) if !is_verified => format!("{name} (unverified)"),
+                name => name.unwrap_or("-").to_owned(),
+            },
             format!("+{added} -{removed}"),
             description.to_owned(),
         ]);

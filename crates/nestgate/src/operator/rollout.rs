@@ -111,8 +111,12 @@ pub(super) fn stage_policy(
             current.version()
         );
         let stage = Stage { canaries: canaries.clone(), text: text.to_owned() };
-        let version =
-            replace_version(operator, &current, current.get_text()?, &description, Some(stage))?;
+        let options = PushOptions {
+            description: description.clone(),
+            stage: Some(stage),
+            ..PushOptions::default()
+        };
+        let version = replace_version(operator, &current, current.get_text()?, options)?;
         let deadline = Instant::now() + DECISION_TIMEOUT;
         retry_read(|| Instant::now() >= deadline, || operator.store.read_policy_version(version))
     };
@@ -244,7 +248,8 @@ pub(super) fn promote_version(
     staged: &SignedPolicy,
 ) -> anyhow::Result<ExitCode> {
     let description = format!("promoted version {}", staged.version());
-    replace_version(operator, staged, &get_stage(staged)?.text, &description, None)?;
+    let options = PushOptions { description, ..PushOptions::default() };
+    replace_version(operator, staged, &get_stage(staged)?.text, options)?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -256,7 +261,8 @@ pub(super) fn abort_version(
 ) -> anyhow::Result<ExitCode> {
     get_stage(staged)?;
     let description = format!("rolled back version {}{reason}", staged.version());
-    replace_version(operator, staged, staged.get_text()?, &description, None)?;
+    let options = PushOptions { description, is_rollback: true, ..PushOptions::default() };
+    replace_version(operator, staged, staged.get_text()?, options)?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -270,13 +276,11 @@ fn replace_version(
     operator: &Operator,
     current: &SignedPolicy,
     text: &str,
-    description: &str,
-    stage: Option<Stage>,
+    options: PushOptions,
 ) -> anyhow::Result<PolicyVersion> {
     operator.verify_policy(current)?;
-    let version = Some(get_next_version(current));
-    let options =
-        PushOptions { version, after_restore: None, description: description.to_owned(), stage };
+    let description = options.description.clone();
+    let options = PushOptions { version: Some(get_next_version(current)), ..options };
     let version = operator.store.push_policy(&operator.read_signing_key()?, text, options);
     let version = version.with_context(|| format!("cannot push \"{description}\""))?;
     print_line(format_args!("pushed version {version}: {description}"))?;

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use nestgate_control::enrollment::issue_token;
-use nestgate_control::store::{Assignments, Identity};
+use nestgate_control::store::{Assignments, Identity, Inventory};
+use nestgate_policy::OperatorRole;
 use serde_json::json;
 
-use super::{Operator, OperatorArguments};
+use super::{Operator, OperatorArguments, submit_request};
 use crate::output::{format_table, join_items, print_line};
+use crate::status::sampler::Sampler;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -133,7 +135,8 @@ fn issue_tokens(operator: &Operator, name: Option<&str>, lifetime: Duration) -> 
     // Tokens must be replaced before a restored store serves enrollments again.
     let policy = operator.verify_policy(&operator.store.read_newest_policy()?)?;
     let policy_key = operator.read_current_key()?;
-    let rows = operator.store.update_inventory(&operator.read_signing_key()?, |inventory| {
+    let (store, key) = (&operator.store, operator.read_signing_key()?);
+    let issue_tokens = |inventory: &mut Inventory| {
         let indexes = match name {
             Some(name) => vec![inventory.find_index(name)?],
             None => (0..inventory.shops.len())
@@ -150,7 +153,13 @@ fn issue_tokens(operator: &Operator, name: Option<&str>, lifetime: Duration) -> 
             [inventory.shops[index].name.clone(), token.to_text()]
         });
         Ok(rows.collect::<Vec<_>>())
-    })?;
+    };
+    let rows = if store.identify_operator(&key, OperatorRole::Helpdesk)?.policy_key.is_some() {
+        store.update_inventory(&key, issue_tokens)?
+    } else {
+        let hubs = Sampler::for_fleet(&operator.config, None)?;
+        store.request_tokens(&key, &|request| submit_request(&hubs, request), issue_tokens)?
+    };
     if let (Some(_), [[_, token]]) = (name, &rows[..]) {
         return print_line(token);
     }

@@ -1,14 +1,14 @@
 //! `nestgate store`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process;
 
-use nestgate_control::config::{ConfigFile, OperatorConfig, StoreConfig};
+use nestgate_control::config::StoreConfig;
 use nestgate_control::store::{
     EtcdMember, RenewalStep, StartOptions, install_etcd_credentials, renew_etcd_credentials,
 };
 
-use super::OperatorArguments;
+use super::{Operator, OperatorArguments};
 use crate::output::print_line;
 
 #[derive(clap::Subcommand)]
@@ -43,7 +43,7 @@ pub(crate) enum Command {
     /// Perform one step of a renewal on this host. Complete it on every host before the next step.
     InstallCredentials {
         step: Step,
-        /// The directory from `renew-credentials`: member-N, gateway or client.
+        /// The directory from `renew-credentials`: member-N, gateway, client or reader.
         source: PathBuf,
         /// The directory of the member, of the gateway's configuration, or of the operator's files.
         destination: PathBuf,
@@ -76,18 +76,7 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
             print_line(format_args!("saved {}", snapshot.display()))
         }
         Command::RenewCredentials { directory, operator } => {
-            let StoreConfig::Etcd(etcd) = OperatorConfig::load(&operator.config)?.store else {
-                anyhow::bail!("the store is a directory, which has no credentials");
-            };
-            renew_etcd_credentials(&directory, &etcd)?;
-            print_line(format_args!(
-                "Wrote {}. For each STEP of trust, switch and finish, run\n  \
-                 nestgate store install-credentials STEP SOURCE DESTINATION\nwith\n  \
-                 member-N on each member, which you then restart\n  \
-                 gateway on each hub and connector\n  \
-                 client and gateway on the operator's etcd/client and etcd/gateway",
-                directory.display()
-            ))
+            renew_credentials(&Operator::open(&operator)?, &directory)
         }
         Command::InstallCredentials { step, source, destination } => {
             let step = match step {
@@ -106,4 +95,27 @@ pub(super) fn run_command(command: Command) -> anyhow::Result<()> {
             print_line("restored; start every member, then `nestgate policy push --after-restore`")
         }
     }
+}
+
+/// Writes new credentials into `directory`, and prints the steps that install them.
+pub(super) fn renew_credentials(operator: &Operator, directory: &Path) -> anyhow::Result<()> {
+    let StoreConfig::Etcd(etcd) = &operator.config.store else {
+        anyhow::bail!("the store is a directory, which has no credentials");
+    };
+    renew_etcd_credentials(directory, etcd)?;
+    // A renewal after a theft must also work if the thief has damaged the inventory.
+    if let Err(error) =
+        operator.read_signing_key().and_then(|key| operator.store.record_renewal(&key))
+    {
+        eprintln!("warning: the audit trail lacks this renewal: {error:#}");
+    }
+    print_line(format_args!(
+        "Wrote {}. The old credentials work until you have run, for each STEP of trust, switch and finish,\n  \
+         nestgate store install-credentials STEP SOURCE DESTINATION\nwith\n  \
+         member-N on each member, which you then restart\n  \
+         gateway on each hub and connector\n  \
+         client and gateway on each administrator's etcd/client and etcd/gateway\n  \
+         reader on each other operator's etcd/client",
+        directory.display()
+    ))
 }

@@ -44,6 +44,36 @@ fn status_needs_the_current_key_and_any_one_hub_but_no_connector() {
 }
 
 #[test]
+fn captures_are_in_the_audit_trail_with_their_operators() {
+    let mut network = Network::start(PoolRoute::Static(0));
+    let capture = "diagnose shop-1 capture --output a.pcap --duration 1s";
+    network.assert_fleet_output(&format!("{capture} --port 81"), 0, " packets");
+    let key = network.assert_fleet_output("operators create-key", 0, "");
+    network.run_nestgate(&format!(
+        "operators add kim --role helpdesk --output kim --key {}",
+        key.trim()
+    ));
+    let directory = network.get_directory();
+    std::fs::rename(directory.join("operator.key"), directory.join("kim/operator.key")).unwrap();
+    network.run_nestgate("policy status --wait 30s");
+    network.kill_gateway(network.find_active_hub("shop-2"));
+    network.assert_fleet_output(
+        &format!("{capture} --port 82 --config kim/operator.toml"),
+        0,
+        " packets",
+    );
+    network.assert_fleet_output(&format!("{capture} --port 83"), 0, " packets");
+    assert!(network.read_log("shop-1").contains("user=\"kim\""));
+
+    let output = network.assert_fleet_output("audit", 0, "");
+    let lines = Vec::from_iter(output.lines());
+    for (name, port) in [("admin", 81), ("kim", 82), ("admin", 83)] {
+        let index = lines.iter().position(|line| line.contains(&format!("\"port\":{port}")));
+        assert!(lines[index.unwrap() - 1].ends_with(&format!("  {name}  capture")), "{output}");
+    }
+}
+
+#[test]
 fn throughput_test_finds_each_rate_and_bounds_its_use_of_a_metered_uplink() {
     let mut network = Network::create(PoolRoute::Static(0));
     network.replace_text(

@@ -11,10 +11,12 @@ use nestgate_control::store::{EtcdMember, StartOptions, load_stored_inventory};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use crate::cluster::Cluster;
 use crate::fixture::{
     Fixture, Process, allocate_address, assert_nothing_is_served, wait_for_event, wait_for_version,
     wait_until,
 };
+use crate::operators::assert_helpdesk_enrolls_a_shop;
 use crate::shops::build_inventory;
 use crate::store::{
     check_client, check_concurrent_inventory_updates, check_concurrent_pushes, copy_files,
@@ -521,4 +523,56 @@ fn credentials_are_renewed_while_the_store_and_a_hub_run() {
     run_etcdctl(&fixture, "hub-1", "get /nestgate/state/policy").unwrap();
     assert!(is_certificate_accepted(&fixture, "hub-1/etcd", 0));
     assert!(!is_certificate_accepted(&fixture, "old-hub/etcd", 0));
+}
+
+#[test]
+fn helpdesk_enrolls_a_pending_shop_with_etcd() {
+    let cluster = Cluster::new(&format!("--shops 0 --etcd {}", allocate_address()));
+    let _member = cluster.fixture.start_process("store run etcd/member-1 --new-cluster");
+    wait_for_quorum(&cluster.fixture);
+    cluster.fixture.run_command("policy push policy.toml");
+    assert_helpdesk_enrolls_a_shop(&cluster);
+}
+
+#[test]
+fn credentials_of_a_helpdesk_only_read_and_a_removal_ends_each_role() {
+    let (fixture, mut members) = start_cluster(1);
+    for (name, role) in [("kim", "helpdesk"), ("lee", "administrator"), ("val", "viewer")] {
+        fixture.add_operator(name, role);
+    }
+    let directory = "kim/etcd/client";
+    run_etcdctl(&fixture, directory, "get --prefix /nestgate/audit/").unwrap();
+    for arguments in [
+        "del --prefix /nestgate/audit/",
+        "del --prefix /nestgate/requests/",
+        "put /nestgate/requests/other forged",
+        "put /nestgate/enrollments/other forged",
+        "put /nestgate/acknowledgements/other forged",
+        "put /nestgate/state/policy forged",
+        "auth disable",
+    ] {
+        let message = run_etcdctl(&fixture, directory, arguments).unwrap_err();
+        assert!(message.contains("permission denied"), "{arguments}: {message}");
+    }
+    run_etcdctl(&fixture, "hub-1", "del --prefix /nestgate/audit/").unwrap_err();
+    fixture.assert_output_as("lee", "operators remove kim", 0, "removed kim");
+    fixture.assert_output_as("kim", "shops list", 2, "authentication failed");
+
+    fixture.assert_output_as("lee", "operators remove admin", 0, "Wrote renewed");
+    assert!(!fixture.get_path("renewed/reader/etcd.login").exists());
+    for step in ["trust", "switch", "finish"] {
+        for paths in ["member-1 etcd/member-1", "client lee/etcd/client", "reader val/etcd/client"]
+        {
+            fixture.run_command(&format!("store install-credentials {step} renewed/{paths}"));
+        }
+    }
+    members[0].kill();
+    members[0] = start_member(&fixture, 1);
+    wait_until("the store serves", || {
+        fixture.is_successful("policy show --config val/operator.toml")
+    });
+    assert!(!is_certificate_accepted(&fixture, "etcd/client/etcd", 0));
+    fixture.assert_output_as("lee", "policy push policy.toml", 0, "pushed version");
+    fixture.assert_output_as("val", "audit", 0, "  lee  remove-operator");
+    fixture.assert_output_as("val", "audit", 0, "  lee  renew-credentials");
 }

@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod audit;
 mod cluster;
 mod config;
 mod enrollment;
@@ -9,6 +10,7 @@ mod etcd;
 mod fixture;
 mod fleet;
 mod fleet_view;
+mod operators;
 mod policy;
 mod shops;
 mod store;

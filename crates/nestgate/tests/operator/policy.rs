@@ -195,18 +195,6 @@ fn rollback_keeps_a_replaced_key_and_refuses_a_service_without_connectors() {
 }
 
 #[test]
-fn history_names_who_pushed() {
-    let fixture = Fixture::new("");
-    for (variable, value) in [("SUDO_USER", "kim"), ("NESTGATE_OPERATOR", "Åsa Berg\n")] {
-        let mut command = fixture.build_command("policy push policy.toml");
-        command.env_remove("NESTGATE_OPERATOR").env(variable, value);
-        assert!(command.status().unwrap().success());
-    }
-    fixture.assert_output("policy history", 0, " kim@");
-    fixture.assert_output("policy history --json", 0, "\"pushed_by\":\"Åsa Berg\"");
-}
-
-#[test]
 fn group_selects_the_canaries_and_the_counted_shops() {
     let fixture = Fixture::new("--shops 9");
     let mut sheet = fixture.read_file("shops.csv");

@@ -13,9 +13,9 @@ const INVENTORY_FILE: &str = "store/state/inventory";
 /// The bytes of an inventory's signature record with no rotation: format, chain, sequence, signature.
 const SIGNATURE_RECORD_BYTES: usize = 1 + 1 + 6 + 64;
 /// The commit's record that follows it, after one import: the variant, the length, three parts with a
-/// run each, an ancestry of two commits, a signature, and no labels.
+/// run each, an ancestry of two commits, no operators, the audit record's key, a signature, and no labels.
 const COMMIT_RECORD_BYTES: usize =
-    1 + 1 + 3 * (1 + 1) + 3 * 8 + (4 + (1 + 1) + (6 + 1 + 32)) + 64 + 1;
+    1 + 2 + 3 * (1 + 1) + 3 * 8 + (4 + (1 + 1) + (6 + 1 + 32)) + 1 + (1 + 59) + 64 + 1;
 
 fn read_bytes(fixture: &Fixture, name: &str) -> Vec<u8> {
     fs::read(fixture.get_path(name)).unwrap_or_default()

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestgate_policy::VerifyingKey;
+use nestgate_policy::{Operators, VerifyingKey};
 use nestgate_wire::{GatewayId, MAX_PATHS, Timestamp};
 
 use super::Shop;
@@ -14,10 +14,26 @@ use crate::shop_event::ShopEvent;
 /// call of [`Shop::set_test_load`]. It covers the round trip between the test's two directions.
 const TEST_HOLD: Duration = Duration::from_secs(2);
 
+/// The keys that a shop trusts in a diagnosis, from its newest policy.
+#[derive(Clone)]
+pub struct DiagnosisKeys {
+    /// It signs commands only while `operators` is empty.
+    pub policy_key: VerifyingKey,
+    /// The operators.
+    pub operators: Operators,
+    /// They sign that the audit trail has a helpdesk operator's capture.
+    pub hub_keys: Vec<VerifyingKey>,
+}
+
 impl Shop {
-    /// The operator's current key.
-    pub fn get_policy_key(&self) -> VerifyingKey {
-        self.policy.get_policy_key()
+    /// Who may diagnose this shop.
+    pub fn get_diagnosis_keys(&self) -> DiagnosisKeys {
+        let hubs = self.policy.get_newest_policy().into_iter().flat_map(|policy| policy.hubs());
+        DiagnosisKeys {
+            policy_key: self.policy.get_policy_key(),
+            operators: self.policy.get_operators().cloned().unwrap_or_default(),
+            hub_keys: hubs.map(|hub| VerifyingKey::from_bytes(hub.key.signing)).collect(),
+        }
     }
 
     /// Sends a response to a [`DiagnosticRequest`] through `hub`.

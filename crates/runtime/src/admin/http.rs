@@ -1,4 +1,4 @@
-//! A minimal HTTP server for requests without a body, which checks a token.
+//! A minimal HTTP server that checks a token.
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -12,6 +12,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use nestgate_control::deadline_stream::DeadlineStream;
 use nestgate_control::status_tls::is_clear_text_permitted;
+use nestgate_control::store::MAX_REQUEST_BYTES;
 use rustls::{ContentType, ServerConfig, ServerConnection};
 use socket2::SockRef;
 use subtle::ConstantTimeEq;
@@ -40,6 +41,9 @@ pub struct Request {
     pub route: String,
     query: String,
     authorization: Vec<u8>,
+    /// The body.
+    pub body: Vec<u8>,
+    content_length: usize,
 }
 
 impl Request {
@@ -47,6 +51,16 @@ impl Request {
     pub fn get_parameter(&self, name: &str) -> Option<String> {
         let mut parameters = form_urlencoded::parse(self.query.as_bytes());
         parameters.find(|(key, _)| key == name).map(|(_, value)| value.into_owned())
+    }
+
+    /// Reads the rest of the body.
+    fn read_body(&mut self, stream: &mut dyn Read) -> io::Result<()> {
+        if self.content_length > MAX_REQUEST_BYTES {
+            return Err(io::ErrorKind::FileTooLarge.into());
+        }
+        let start = self.body.len().min(self.content_length);
+        self.body.resize(self.content_length, 0);
+        stream.read_exact(&mut self.body[start..])
     }
 
     /// A program sends the token as a bearer token, and a browser as the password of any user.
@@ -125,12 +139,21 @@ pub fn start_server(
                 let tls_config = tls_config.clone().filter(|_| !is_clear_text);
                 let session = tls_config.map(ServerConnection::new).transpose();
                 let mut session = session.map_err(io::Error::other)?;
-                let request = match &mut session {
+                let mut request = match &mut session {
                     Some(session) => read_request(&mut rustls::Stream::new(session, stream))?,
                     None => read_request(stream)?,
                 };
                 let response = match token.as_ref().is_none_or(|token| request.has_token(token)) {
-                    true => handle_request(&request)?,
+                    true => {
+                        stream.deadline = Instant::now() + TIMEOUT;
+                        match &mut session {
+                            Some(session) => {
+                                request.read_body(&mut rustls::Stream::new(session, stream))?
+                            }
+                            None => request.read_body(stream)?,
+                        }
+                        handle_request(&request)?
+                    }
                     false => Response::from_error(
                         "401 Unauthorized",
                         "expected the token of metrics_token_file",
@@ -183,7 +206,9 @@ fn read_request(stream: &mut dyn Read) -> io::Result<Request> {
         }
         let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
         let mut request = httparse::Request::new(&mut headers);
-        if request.parse(&buffer[..length]).map_err(io::Error::other)?.is_complete() {
+        if let httparse::Status::Complete(head_length) =
+            request.parse(&buffer[..length]).map_err(io::Error::other)?
+        {
             let get_header = |name| {
                 let header = request.headers.iter().find(|it| it.name.eq_ignore_ascii_case(name));
                 header.map_or(&[][..], |header| header.value)
@@ -194,6 +219,10 @@ fn read_request(stream: &mut dyn Read) -> io::Result<Request> {
                 route: format!("{} {path}", request.method.unwrap_or_default()),
                 query: query.to_owned(),
                 authorization: get_header("authorization").to_vec(),
+                body: buffer[head_length..length].to_vec(),
+                content_length: String::from_utf8_lossy(get_header("content-length"))
+                    .parse()
+                    .unwrap_or(0),
             });
         }
     }

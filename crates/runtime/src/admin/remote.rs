@@ -77,18 +77,32 @@ pub fn relay_diagnostic(
         .with_context(|| format!("cannot relay through the metrics_address {address}"))
 }
 
-fn send_request<T: DeserializeOwned>(
+pub(super) fn send_request<T: DeserializeOwned>(
     method: Method,
     target: &str,
     parameters: &[(&str, &str)],
     token: Option<&str>,
+) -> anyhow::Result<T> {
+    send_request_with_body(method, target, parameters, token, &[])
+}
+
+/// The gateway writes a `body` to the store, so it gets more time for its response.
+pub(super) fn send_request_with_body<T: DeserializeOwned>(
+    method: Method,
+    target: &str,
+    parameters: &[(&str, &str)],
+    token: Option<&str>,
+    body: &[u8],
 ) -> anyhow::Result<T> {
     let (host, path) = target.split_at(target.find('/').unwrap_or(target.len()));
     let address = select_address(host)?;
     let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
     // The handshakes of TCP and TLS take one round trip each.
     let config = config.timeout_connect(Some(2 * REQUEST_TIMEOUT));
-    let config = config.timeout_recv_response(Some(RESPONSE_TIMEOUT)).timeout_global(Some(TIMEOUT));
+    let config = match body {
+        [] => config.timeout_recv_response(Some(RESPONSE_TIMEOUT)).timeout_global(Some(TIMEOUT)),
+        _ => config.timeout_global(Some(3 * TIMEOUT)),
+    };
     let (scheme, config) = match StatusCertificate::from_token(token)? {
         Some(certificate) => ("https", config.tls_config(certificate.into_client_config())),
         None => ("http", config),
@@ -101,7 +115,7 @@ fn send_request<T: DeserializeOwned>(
     if let Some(token) = token {
         request = request.header("Authorization", format!("Bearer {token}"));
     }
-    let result = agent.run(request.body("")?);
+    let result = agent.run(request.body(body)?);
     let mut response = result.map_err(|error| match error {
         ureq::Error::StatusCode(401) => {
             anyhow!("401 Unauthorized; pass its token with --token-file")
@@ -197,6 +211,8 @@ fn handle_request(request: &Request, source: &SnapshotSource) -> io::Result<Resp
                 Ok(Response::from_error("400 Bad Request", "expected shop, exchange and message"))
             }
         },
+        "GET /audit" if let Some(service) = &source.audit => service.list_evidence(),
+        "POST /audit" if let Some(service) = &source.audit => service.record_request(request),
         _ => Ok(Response::from_error("404 Not Found", "expected GET /metrics or GET /status")),
     }
 }
@@ -255,6 +271,6 @@ fn forward_diagnostic(
     Ok(None)
 }
 
-fn encode_json(value: &impl serde::Serialize) -> io::Result<Response> {
+pub(super) fn encode_json(value: &impl serde::Serialize) -> io::Result<Response> {
     Ok(Response::new("application/json", serde_json::to_vec(value)?))
 }

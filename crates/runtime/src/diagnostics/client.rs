@@ -4,8 +4,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use nestgate_control::store::Actor;
 use nestgate_node::DiagnosticMessage;
-use nestgate_policy::SigningKey;
+use nestgate_policy::{Signature, SigningKey};
 use nestgate_wire::PublicKey;
 
 use super::{
@@ -26,12 +27,24 @@ pub trait Relay {
     fn exchange_messages(&mut self, request: &DiagnosticMessage) -> anyhow::Result<Vec<Vec<u8>>>;
 }
 
+/// Takes the handshake's hash and the command's JSON text, and returns a hub's receipt if one is needed.
+type RecordCapture<'a> = &'a dyn Fn(&[u8], &str) -> anyhow::Result<Option<Signature>>;
+
+/// An operator, and the way to the audit trail.
+pub struct Credentials<'a> {
+    /// The operator's own key.
+    pub key: &'a SigningKey,
+    /// The operator.
+    pub actor: &'a Actor,
+    /// It is called before a capture.
+    pub record_capture: RecordCapture<'a>,
+}
+
 /// Runs `operation` on the shop that has `shop_key`, and returns its result.
 pub fn run_diagnosis(
     relay: &mut impl Relay,
     shop_key: &PublicKey,
-    signing_key: &SigningKey,
-    user: String,
+    Credentials { key, actor, record_capture }: &Credentials<'_>,
     operation: Operation,
 ) -> anyhow::Result<Vec<u8>> {
     let mut exchange =
@@ -46,10 +59,18 @@ pub fn run_diagnosis(
             }
         }
     }
-    let json = serde_json::to_vec(&Command { operation, user })?;
-    let message = build_signed_message(handshake.get_handshake_hash(), &json);
-    let signed =
-        encode_value(&SignedCommand { signature: signing_key.sign_message(&message), json });
+    let is_capture = matches!(operation, Operation::Capture(_));
+    let json = serde_json::to_string(&Command { operation, user: actor.name.clone() })?;
+    let hash = handshake.get_handshake_hash();
+    let receipt = if is_capture { record_capture(hash, &json)? } else { None };
+    exchange.progress_at = Instant::now();
+    let message = build_signed_message(hash, json.as_bytes());
+    let signed = encode_value(&SignedCommand {
+        signature: actor.policy_key.as_ref().unwrap_or(key).sign_message(&message),
+        json: json.into(),
+        operator: Some((key.derive_public_key(), key.sign_message(&message))),
+        receipt,
+    });
     let cipher = handshake.into_stateless_transport_mode()?;
     let command = collect_output(|output| cipher.write_message(0, &signed, output))
         .context("the command exceeds one packet")?;

@@ -7,9 +7,10 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use nestgate_node::{DiagnosticMessage, DiagnosticRequest, Shop};
-use nestgate_policy::VerifyingKey;
-use nestgate_wire::SecretKey;
+use nestgate_control::store::build_receipt_message;
+use nestgate_node::{DiagnosisKeys, DiagnosticMessage, DiagnosticRequest, Shop};
+use nestgate_policy::{FIRST_ADMINISTRATOR, OperatorRole, VerifyingKey};
+use nestgate_wire::{PublicKey, SecretKey, decode_record_body};
 
 use super::capture::capture_headers;
 use super::throughput::measure_throughput;
@@ -33,7 +34,7 @@ const PART_LENGTH: usize = MAX_PLAINTEXT_LENGTH - 8;
 
 /// What the exchanges need of the shop.
 trait Host {
-    fn get_policy_key(&self) -> anyhow::Result<VerifyingKey>;
+    fn get_diagnosis_keys(&self) -> anyhow::Result<DiagnosisKeys>;
 
     fn start_command(&self, command: Command) -> anyhow::Result<JoinHandle<Outcome>>;
 }
@@ -45,6 +46,7 @@ struct Server {
 
 struct Exchange {
     welcome: Response,
+    shop_key: PublicKey,
     handshake_hash: Vec<u8>,
     cipher: snow::StatelessTransportState,
     state: State,
@@ -115,7 +117,7 @@ impl Server {
             (Request::Poll { command, next_index }, Some(exchange)) => {
                 let plaintext =
                     collect_output(|out| exchange.cipher.read_message(0, &command, out));
-                let signed = decode_value(&plaintext.ok()?)?;
+                let signed = decode_record_body(&plaintext.ok()?)?;
                 exchange.advance_state(host, &signed, running_count);
                 exchange.build_responses(next_index, max_response_count)
             }
@@ -132,6 +134,7 @@ impl Exchange {
         let welcome = collect_output(|output| handshake.write_message(&[], output))?;
         Ok(Self {
             welcome: Response::Welcome(welcome),
+            shop_key: key.derive_public_key(),
             handshake_hash: handshake.get_handshake_hash().to_vec(),
             cipher: handshake.into_stateless_transport_mode()?,
             state: State::AwaitingCommand,
@@ -161,14 +164,53 @@ impl Exchange {
     fn start_command(
         &self,
         host: &impl Host,
-        SignedCommand { signature, json }: &SignedCommand,
+        signed: &SignedCommand,
         running_count: usize,
     ) -> anyhow::Result<JoinHandle<Outcome>> {
-        let message = build_signed_message(&self.handshake_hash, json);
-        let result = host.get_policy_key()?.verify_message(&message, signature);
-        result.map_err(|_| anyhow!("the command is not signed with the current policy key"))?;
+        let keys = host.get_diagnosis_keys()?;
+        let (user, needs_receipt) = self.identify_operator(&keys, signed)?;
         ensure!(running_count < MAX_RUNNING_COUNT, "{running_count} diagnoses are running already");
-        host.start_command(serde_json::from_slice(json).context("this release lacks the command")?)
+        let Command { operation, .. } =
+            serde_json::from_slice(&signed.json).context("this release lacks the command")?;
+        if needs_receipt && matches!(operation, Operation::Capture(_)) {
+            ensure!(self.has_receipt(&keys, signed), "no hub has recorded this capture");
+        }
+        host.start_command(Command { operation, user })
+    }
+
+    /// Returns the name of the operator who has signed, and whether a capture needs a hub's receipt.
+    fn identify_operator(
+        &self,
+        keys: &DiagnosisKeys,
+        signed: &SignedCommand,
+    ) -> anyhow::Result<(String, bool)> {
+        let message = build_signed_message(&self.handshake_hash, &signed.json);
+        if keys.operators.0.is_empty() {
+            let result = keys.policy_key.verify_message(&message, signed.signature);
+            result.map_err(|_| anyhow!("the command is not signed with the current policy key"))?;
+            return Ok((FIRST_ADMINISTRATOR.to_owned(), false));
+        }
+        let is_authentic = |(key, signature): &(PublicKey, _)| {
+            VerifyingKey::from_bytes(key.signing).verify_message(&message, signature).is_ok()
+        };
+        let (key, _) = signed
+            .operator
+            .filter(is_authentic)
+            .context("the command is not signed with an operator's key")?;
+        let name =
+            keys.operators.check_role(&key, OperatorRole::Helpdesk).map_err(|it| anyhow!(it))?;
+        Ok((name.to_owned(), keys.operators.check_role(&key, OperatorRole::Administrator).is_err()))
+    }
+
+    fn has_receipt(&self, keys: &DiagnosisKeys, signed: &SignedCommand) -> bool {
+        signed.operator.zip(signed.receipt).is_some_and(|((operator_key, _), receipt)| {
+            let message = build_receipt_message(
+                [&operator_key, &self.shop_key],
+                &self.handshake_hash,
+                &signed.json,
+            );
+            keys.hub_keys.iter().any(|key| key.verify_message(&message, receipt).is_ok())
+        })
     }
 
     fn build_responses(&self, next_index: u32, max_count: u8) -> Option<Vec<Response>> {
@@ -200,8 +242,8 @@ impl SnapshotSource {
 }
 
 impl Host for SnapshotSource {
-    fn get_policy_key(&self) -> anyhow::Result<VerifyingKey> {
-        self.call_shop(|shop| shop.get_policy_key())
+    fn get_diagnosis_keys(&self) -> anyhow::Result<DiagnosisKeys> {
+        self.call_shop(|shop| shop.get_diagnosis_keys())
     }
 
     fn start_command(&self, command: Command) -> anyhow::Result<JoinHandle<Outcome>> {
@@ -231,26 +273,30 @@ impl Host for SnapshotSource {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::cell::RefCell;
 
-    use nestgate_policy::SigningKey;
+    use nestgate_control::store::Actor;
+    use nestgate_policy::{OperatorEntry, Operators, SigningKey};
 
-    use super::super::{Relay, run_diagnosis};
+    use super::super::{CaptureOptions, Credentials, Relay, run_diagnosis};
     use super::*;
 
     const RESULT: &[u8] = b"10.128.0.2 asks 10.0.1.2; ";
 
-    /// Returns a result of 26 parts, and counts its runs.
-    #[derive(Default)]
-    struct CountingHost(Cell<usize>);
+    const HUB_SEED: u8 = 8;
+
+    /// Returns a result of 26 parts, and lists the user of each run.
+    struct CountingHost(RefCell<Vec<String>>, Operators);
 
     impl Host for CountingHost {
-        fn get_policy_key(&self) -> anyhow::Result<VerifyingKey> {
-            Ok(SigningKey::from_seed([1; 32]).derive_verifying_key())
+        fn get_diagnosis_keys(&self) -> anyhow::Result<DiagnosisKeys> {
+            let [policy_key, hub_key] =
+                [1, HUB_SEED].map(|it| create_key(it).derive_verifying_key());
+            Ok(DiagnosisKeys { policy_key, operators: self.1.clone(), hub_keys: vec![hub_key] })
         }
 
-        fn start_command(&self, _: Command) -> anyhow::Result<JoinHandle<Outcome>> {
-            self.0.set(self.0.get() + 1);
+        fn start_command(&self, command: Command) -> anyhow::Result<JoinHandle<Outcome>> {
+            self.0.borrow_mut().push(command.user);
             Ok(thread::spawn(|| Ok(RESULT.repeat(1000))))
         }
     }
@@ -275,17 +321,88 @@ mod tests {
         }
     }
 
+    fn create_key(seed: u8) -> SigningKey {
+        SigningKey::from_seed([seed; 32])
+    }
+
     fn run_with_key(seed: u8) -> (anyhow::Result<Vec<u8>>, LossyRelay) {
+        run_operation(Operators::default(), seed, Operation::Status, None)
+    }
+
+    /// The client claims the name `other`. `receipt` has the seed of the key that signs a capture's
+    /// receipt, and whether that is for this exchange.
+    fn run_operation(
+        operators: Operators,
+        seed: u8,
+        operation: Operation,
+        receipt: Option<(u8, bool)>,
+    ) -> (anyhow::Result<Vec<u8>>, LossyRelay) {
         let key = SecretKey::from_seed([9; 32]);
-        let public_key = key.derive_public_key();
+        let shop_key = key.derive_public_key();
         let mut relay = LossyRelay {
             server: Server { key, exchanges: HashMap::new() },
-            host: CountingHost::default(),
+            host: CountingHost(RefCell::default(), operators),
             requests: Vec::new(),
             responses: Vec::new(),
         };
-        let signing_key = SigningKey::from_seed([seed; 32]);
-        (run_diagnosis(&mut relay, &public_key, &signing_key, "a".into(), Operation::Status), relay)
+        let (key, actor) =
+            (&create_key(seed), &Actor { name: "other".to_owned(), policy_key: None });
+        let record_capture = &|hash: &[u8], command: &str| {
+            Ok(receipt.map(|(seed, is_for_exchange)| {
+                let hash = if is_for_exchange { hash } else { &[0; 32] };
+                let keys = [&key.derive_public_key(), &shop_key];
+                create_key(seed).sign_message(&build_receipt_message(
+                    keys,
+                    hash,
+                    command.as_bytes(),
+                ))
+            }))
+        };
+        let credentials = Credentials { key, actor, record_capture };
+        (run_diagnosis(&mut relay, &shop_key, &credentials, operation), relay)
+    }
+
+    #[test]
+    fn shop_enforces_the_role_and_the_receipt_and_takes_the_name_from_the_key() {
+        use OperatorRole::{Administrator, Helpdesk, Viewer};
+        let roles = [(2, Some(Viewer)), (3, Some(Helpdesk)), (4, Some(Administrator)), (5, None)];
+        let operators = Operators(Vec::from(roles.map(|(seed, role)| OperatorEntry {
+            name: format!("user-{seed}"),
+            key: create_key(seed).derive_public_key(),
+            role,
+            changed_at: 0,
+            sealed_key: Vec::new(),
+        })));
+        let options = CaptureOptions {
+            interface: None,
+            host: None,
+            port: None,
+            duration: Duration::ZERO,
+            max_count: 1,
+        };
+        let (status, capture) = (Operation::Status, Operation::Capture(options));
+        for (seed, operation, receipt, expected_error) in [
+            (1, &status, None, Some("no operator has the key")),
+            (2, &status, None, Some("has the role viewer")),
+            (5, &status, None, Some("was removed")),
+            (3, &status, None, None),
+            (3, &capture, None, Some("no hub has recorded")),
+            (3, &capture, Some((3, true)), Some("no hub has recorded")),
+            (3, &capture, Some((HUB_SEED, false)), Some("no hub has recorded")),
+            (3, &capture, Some((HUB_SEED, true)), None),
+            (4, &capture, None, None),
+        ] {
+            let (result, relay) =
+                run_operation(operators.clone(), seed, operation.clone(), receipt);
+            let users = relay.host.0.into_inner();
+            match expected_error {
+                Some(expected) => {
+                    let error = result.unwrap_err().to_string();
+                    assert!(error.contains(expected) && users.is_empty(), "{seed}: {error}");
+                }
+                None => assert_eq!(users, [format!("user-{seed}")], "{result:?}"),
+            }
+        }
     }
 
     #[test]
@@ -297,14 +414,14 @@ mod tests {
         for request in relay.requests.clone() {
             relay.exchange_messages(&request).unwrap();
         }
-        assert_eq!(relay.host.0.get(), 1);
+        assert_eq!(relay.host.0.borrow().len(), 1);
     }
 
     #[test]
     fn command_with_another_key_is_refused() {
         let (result, relay) = run_with_key(2);
         assert!(result.unwrap_err().to_string().contains("not signed with the current policy key"));
-        assert_eq!(relay.host.0.get(), 0);
+        assert_eq!(relay.host.0.borrow().len(), 0);
     }
 
     #[test]
@@ -318,6 +435,9 @@ mod tests {
                 relay.server.handle_request(&relay.host, &request, 4);
             }
         }
-        assert_eq!((relay.server.exchanges.len(), relay.host.0.get()), (MAX_EXCHANGE_COUNT, 1));
+        assert_eq!(
+            (relay.server.exchanges.len(), relay.host.0.borrow().len()),
+            (MAX_EXCHANGE_COUNT, 1)
+        );
     }
 }

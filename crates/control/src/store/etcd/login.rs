@@ -5,12 +5,17 @@ use std::path::Path;
 use std::sync::PoisonError;
 
 use anyhow::Context;
+use base64::Engine;
+use nestgate_wire::PublicKey;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde_json::{Value, json};
 
-use super::{ErrorResponse, EtcdBackend, RESPONSE_TIMEOUT, encode_key, encode_range};
+use super::{
+    BASE64, ErrorResponse, EtcdBackend, KEY_PREFIX, RESPONSE_TIMEOUT, encode_key, encode_range,
+};
 use crate::config::{EtcdConfig, read_key_file, write_private_file};
+use crate::store::requests::REQUEST_PREFIX;
 use crate::store::{
     ACKNOWLEDGEMENT_PREFIX, BASE_PREFIX, CLAIM_PREFIX, CLIENT_AUTHORITY_NAME, ENROLLMENT_KEY,
     POLICY_KEY,
@@ -20,6 +25,9 @@ use crate::store::{
 pub(in crate::store) const OPERATOR_USER: &str = "nestgate-operator";
 /// Hubs and connectors. It is also the name of their role.
 const GATEWAY_USER: &str = "nestgate-gateway";
+
+/// The role of viewers and helpdesk operators, each of whom is a user.
+const READER_ROLE: &str = "nestgate-reader";
 
 /// The content of a login file, which is `USER:PASSWORD`.
 pub(in crate::store) struct Login {
@@ -54,6 +62,13 @@ impl Login {
 
     pub(in crate::store) fn save(&self, path: &Path) -> anyhow::Result<()> {
         write_private_file(path, &format!("{}:{}", self.user, self.password))
+    }
+
+    /// The login of the viewer or the helpdesk operator with `key`, which reveals no other login.
+    pub(in crate::store) fn derive_reader_login(&self, key: &PublicKey) -> Self {
+        let user = format!("{READER_ROLE}-{}", crate::store::hash_to_hex(&key.signing));
+        let password = crate::store::hash_to_hex([&*self.password, &user].concat().as_bytes());
+        Self { user, password }
     }
 
     /// The gateways' login, which is a hash of the operator's.
@@ -115,18 +130,15 @@ impl EtcdBackend {
         for role in ["root", GATEWAY_USER] {
             self.add_if_absent("role", &json!({ "name": role }))?;
         }
-        for (access, mut permission) in [
+        for (access, permission) in [
             ("READ", encode_range("state/")),
             ("READ", encode_range(BASE_PREFIX)),
             ("READWRITE", encode_range(ACKNOWLEDGEMENT_PREFIX)),
             ("READWRITE", encode_range(CLAIM_PREFIX)),
+            ("READWRITE", encode_range(REQUEST_PREFIX)),
             ("READWRITE", json!({ "key": encode_key(ENROLLMENT_KEY) })),
         ] {
-            permission["permType"] = access.into();
-            self.call_method(
-                "auth/role/grant",
-                &json!({ "name": GATEWAY_USER, "perm": permission }),
-            )?;
+            self.grant_permission(GATEWAY_USER, access, permission)?;
         }
         // etcd requires a user named `root`.
         for (user, password, role) in [
@@ -138,6 +150,34 @@ impl EtcdBackend {
             self.call_method("auth/user/grant", &json!({ "user": user, "role": role }))?;
         }
         self.call_method("auth/enable", &json!({})).map(drop)
+    }
+
+    /// Creates a user who can read all of the store, and write nothing.
+    pub(in crate::store) fn add_reader(
+        &self,
+        Login { user, password }: &Login,
+    ) -> anyhow::Result<()> {
+        // Release 0.2.1 created the gateways' role without it.
+        self.grant_permission(GATEWAY_USER, "READWRITE", encode_range(REQUEST_PREFIX))?;
+        self.add_if_absent("role", &json!({ "name": READER_ROLE }))?;
+        let range_end = BASE64.encode(format!("{}0", KEY_PREFIX.trim_end_matches('/')));
+        let range = json!({ "key": encode_key(""), "range_end": range_end });
+        self.grant_permission(READER_ROLE, "READ", range)?;
+        self.add_if_absent("user", &json!({ "name": user, "password": password }))?;
+        self.call_method("auth/user/grant", &json!({ "user": user, "role": READER_ROLE })).map(drop)
+    }
+
+    /// Deletes `user`, if it exists.
+    pub(in crate::store) fn delete_user(&self, user: &str) -> anyhow::Result<()> {
+        match self.call_method("auth/user/delete", &json!({ "name": user })) {
+            Err(error) if error.to_string().contains("user name not found") => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    fn grant_permission(&self, role: &str, access: &str, mut range: Value) -> anyhow::Result<()> {
+        range["permType"] = access.into();
+        self.call_method("auth/role/grant", &json!({ "name": role, "perm": range })).map(drop)
     }
 
     /// `kind` is `user` or `role`.
