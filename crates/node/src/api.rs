@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ipnet::IpNet;
+pub use nestgate_flow::FlowHandle;
 use nestgate_policy::{Policy, Roster, SignedPolicy};
 use nestgate_proxy::MAX_STREAM_SLICES;
 pub use nestgate_proxy::{
@@ -455,10 +456,6 @@ pub enum StoreEvent {
         ips: Vec<std::net::IpAddr>,
     },
 }
-
-/// Identifies a flow within one gateway process. Handles are never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct FlowHandle(pub u64);
 
 /// A flow that a local application opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

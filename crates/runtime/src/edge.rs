@@ -273,7 +273,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Source::Datagram(index) => self.datagrams.set_ready(index),
             Source::Listener(index) => self.tcp.listeners.set_ready(index),
             Source::TunDevice(index) => self.tun.iter_mut().for_each(|tun| tun.set_ready(index)),
-            Source::NetworkChange => self.datagrams.neighbors.handle_changes(get_time()),
+            Source::NetworkChange => self.datagrams.handle_network_change(),
             Source::ClockStep => self.datagrams.handle_clock_step(),
             Source::Wakeup | Source::Tunnel(_) | Source::Tls(_) => {}
         }

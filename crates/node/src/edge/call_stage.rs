@@ -3,7 +3,7 @@
 
 use bytes::BytesMut;
 use nestgate_flow::Direction;
-use nestgate_proxy::{DirectInput, FlowId, FlowSummary, InnerPacket, ReceivedDatagram, Side};
+use nestgate_proxy::{DirectInput, FlowSummary, InnerPacket, ReceivedDatagram, Side};
 use nestgate_wire::{GatewayId, MAX_REALTIME_AGE, Timestamp};
 
 use super::SessionTable;
@@ -65,7 +65,7 @@ impl<State> SessionTable<State> {
             DatagramOutcome::Expired => true,
             DatagramOutcome::Lost => return,
         };
-        let Some((index, _)) = self.find_datagram_flow(flow) else { return };
+        let Some((index, _)) = self.calls.find_flow(flow) else { return };
         self.calls.record_arrival(flow, is_expired);
         if self.peers[index].session.confirm_datagram(sequence, is_expired) {
             self.schedule_work(now, index);
@@ -81,7 +81,7 @@ impl<State> SessionTable<State> {
         traffic_class: u8,
         payload: &[u8],
     ) -> Result<(), Refusal> {
-        let (index, id) = self.find_datagram_flow(flow).ok_or(Refusal::NoPath)?;
+        let (index, id) = self.calls.find_flow(flow).ok_or(Refusal::NoPath)?;
         let peer = &mut self.peers[index];
         let get_tuple = || {
             let FlowSummary { opening, opened_locally, .. } = peer.session.flows.get_summary(id)?;
@@ -128,11 +128,6 @@ impl<State> SessionTable<State> {
             }
         }
         self.call_stage.ready = ready;
-    }
-
-    /// The table of calls is far smaller than that of all flows, and the caller reads it anyway.
-    fn find_datagram_flow(&self, flow: FlowHandle) -> Option<(usize, FlowId)> {
-        self.calls.find_flow(flow).or_else(|| self.flows.get(&flow).copied())
     }
 }
 

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
+use nestgate_flow::HandleMap;
 use nestgate_proxy::FlowId;
-use nestgate_wire::{Class, FlowTuple, GatewayId, LinkKind, Timestamp};
-use rustc_hash::FxHashMap;
+use nestgate_wire::{Class, FlowTuple, GatewayId, LinkKind, SpareCapacity, Timestamp};
 
 use super::Peer;
 use crate::FlowHandle;
@@ -25,10 +25,10 @@ const MAX_UNREPORTED_CALLS: usize = 4096;
 /// What phones add to the one-way delay: 20 ms of packetization and a 40 ms jitter buffer.
 const TERMINAL_DELAY_MS: f32 = 60.0;
 
-/// The calls of one worker.
+/// The datagram flows of one worker, with their calls.
 #[derive(Default)]
 pub(crate) struct CallTable {
-    flows: FxHashMap<FlowHandle, VoiceFlow>,
+    flows: HandleMap<FlowState>,
     scored_at: Timestamp,
     unreported: Vec<EndedCall>,
 }
@@ -38,17 +38,18 @@ type EndedCall = (GatewayId, CallRecord, Timestamp);
 
 /// Each datagram reads the fields up to the start of `call`.
 #[repr(C)]
-struct VoiceFlow {
+struct FlowState {
     session_index: usize,
     id: FlowId,
     /// The far gateway's datagrams that arrived in the present interval. The expired ones count as lost.
     received: Totals,
+    /// `None` unless the flow is voice.
+    log: Option<Box<CallLog>>,
     call: Option<Call>,
-    log: Box<CallLog>,
 }
 
 /// What the end of a call needs.
-struct CallLog {
+pub(super) struct CallLog {
     peer: GatewayId,
     shop: String,
     is_upstream: bool,
@@ -56,25 +57,38 @@ struct CallLog {
     previous: Option<CallQuality>,
 }
 
-impl CallTable {
-    pub(super) fn add_flow(
-        &mut self,
-        flow: FlowHandle,
-        (session_index, id): (usize, FlowId),
+impl CallLog {
+    pub(super) fn new(
         peer: GatewayId,
         shop: &str,
         is_upstream: bool,
         tuple: FlowTuple,
-    ) {
-        let log =
-            Box::new(CallLog { peer, shop: shop.to_owned(), is_upstream, tuple, previous: None });
-        let received = Totals::default();
-        self.flows.insert(flow, VoiceFlow { session_index, id, received, call: None, log });
+    ) -> Box<Self> {
+        Box::new(Self { peer, shop: shop.to_owned(), is_upstream, tuple, previous: None })
+    }
+}
+
+impl CallTable {
+    /// The slot for the handle of a new datagram flow.
+    pub(super) fn find_vacant_slot(&self) -> usize {
+        self.flows.find_vacant_slot()
     }
 
-    /// The index of a voice flow's session, and its identifier there.
+    /// Adds a datagram flow. Only voice has a `log`.
+    pub(super) fn add_flow(
+        &mut self,
+        flow: FlowHandle,
+        session_index: usize,
+        id: FlowId,
+        log: Option<Box<CallLog>>,
+    ) {
+        let received = Totals::default();
+        self.flows.insert(flow, FlowState { session_index, id, received, log, call: None });
+    }
+
+    /// The index of a datagram flow's session, and its identifier there.
     pub(super) fn find_flow(&self, flow: FlowHandle) -> Option<(usize, FlowId)> {
-        self.flows.get(&flow).map(|flow| (flow.session_index, flow.id))
+        self.flows.get(flow).map(|flow| (flow.session_index, flow.id))
     }
 
     /// Counts a datagram from the local application. It ignores flows that are not voice.
@@ -84,7 +98,7 @@ impl CallTable {
         flow: FlowHandle,
         peer: &Peer<State>,
     ) {
-        let Some(flow) = self.flows.get_mut(&flow) else { return };
+        let Some(flow) = self.flows.get_mut(flow).filter(|it| it.log.is_some()) else { return };
         let call = flow.call.get_or_insert_with(|| Call::new(now));
         call.sent_at = now;
         call.interval.datagram_count += 1;
@@ -100,14 +114,14 @@ impl CallTable {
 
     /// Counts a datagram that was refused, expired or lost.
     pub(super) fn record_loss(&mut self, flow: FlowHandle) {
-        if let Some(call) = self.flows.get_mut(&flow).and_then(|flow| flow.call.as_mut()) {
+        if let Some(call) = self.flows.get_mut(flow).and_then(|flow| flow.call.as_mut()) {
             call.interval.lost_count += 1;
         }
     }
 
     /// Counts a datagram from the far gateway. It ignores flows that are not voice.
     pub(super) fn record_arrival(&mut self, flow: FlowHandle, is_expired: bool) {
-        if let Some(VoiceFlow { received, .. }) = self.flows.get_mut(&flow) {
+        if let Some(FlowState { received, log: Some(_), .. }) = self.flows.get_mut(flow) {
             received.datagram_count += 1;
             received.lost_count += u32::from(is_expired);
         }
@@ -116,21 +130,24 @@ impl CallTable {
     /// Whether, in the present interval, the flow's call has lost 2% of the datagrams that this
     /// gateway sent, or 2% of those that it received had expired.
     pub(super) fn is_lossy(&self, flow: FlowHandle) -> bool {
-        self.flows.get(&flow).is_some_and(|flow| {
+        self.flows.get(flow).is_some_and(|flow| {
             flow.received.is_lossy() || flow.call.as_ref().is_some_and(|it| it.interval.is_lossy())
         })
     }
 
     /// The quality of the flow's current call, or else of its last.
     pub(super) fn get_quality(&self, flow: FlowHandle) -> Option<CallQuality> {
-        let flow = self.flows.get(&flow)?;
-        flow.call.as_ref().and_then(Call::compute_quality).or_else(|| flow.log.previous.clone())
+        let flow = self.flows.get(flow)?;
+        flow.call
+            .as_ref()
+            .and_then(Call::compute_quality)
+            .or_else(|| flow.log.as_ref()?.previous.clone())
     }
 
     pub(super) fn remove_flow(&mut self, flow: FlowHandle) -> Option<CallQuality> {
-        let mut flow = self.flows.remove(&flow)?;
+        let mut flow = self.flows.remove(flow)?;
         flow.end_call(Timestamp::ZERO, &mut self.unreported);
-        flow.log.previous
+        flow.log?.previous
     }
 
     pub(super) fn handle_timeout(&mut self, now: Timestamp) {
@@ -138,6 +155,7 @@ impl CallTable {
             return;
         }
         self.scored_at = now;
+        self.flows.release_spare_capacity();
         for flow in self.flows.values_mut() {
             flow.received = Totals::default();
             match &mut flow.call {
@@ -157,23 +175,16 @@ impl CallTable {
     }
 }
 
-impl VoiceFlow {
+impl FlowState {
     fn end_call(&mut self, now: Timestamp, unreported: &mut Vec<EndedCall>) {
-        let Some(call) = self.call.take() else { return };
+        let (Some(call), Some(log)) = (self.call.take(), &mut self.log) else { return };
         let Some(quality) = call.compute_quality() else { return };
-        self.log.previous = Some(quality.clone());
-        let record = CallRecord {
-            tuple: self.log.tuple,
-            age_s: (now - call.sent_at).as_secs() as u32,
-            quality,
-        };
-        record.write_log_line(
-            &self.log.shop,
-            if self.log.is_upstream { "up" } else { "down" },
-            None,
-        );
+        log.previous = Some(quality.clone());
+        let record =
+            CallRecord { tuple: log.tuple, age_s: (now - call.sent_at).as_secs() as u32, quality };
+        record.write_log_line(&log.shop, if log.is_upstream { "up" } else { "down" }, None);
         if unreported.len() < MAX_UNREPORTED_CALLS {
-            unreported.push((self.log.peer, record, call.sent_at));
+            unreported.push((log.peer, record, call.sent_at));
         }
     }
 }
@@ -305,7 +316,8 @@ mod tests {
             [(49, 49, false), (100, 2, false), (100, 3, true)]
         {
             let mut calls = CallTable::default();
-            calls.add_flow(flow, (0, FlowId::default()), GatewayId(1), "shop", true, tuple);
+            let log = CallLog::new(GatewayId(1), "shop", true, tuple);
+            calls.add_flow(flow, 0, FlowId::default(), Some(log));
             (0..datagram_count).for_each(|index| calls.record_arrival(flow, index < expired_count));
             assert_eq!(calls.is_lossy(flow), expected, "{expired_count} of {datagram_count}");
             calls.handle_timeout(Timestamp::ZERO + SCORE_INTERVAL);

@@ -6,6 +6,7 @@ use nestgate_proxy::{
 use nestgate_wire::{Class, FlowEnd, ResetReason, Timestamp, Transport};
 
 use super::call_stage::make_datagram_event;
+use super::calls::CallLog;
 use super::reopening::DetachedStream;
 use super::{RefusalCause, SessionTable};
 use crate::budget_exemption::{find_exempt_class, is_exempt};
@@ -155,7 +156,9 @@ impl<State> SessionTable<State> {
         opening: &FlowOpening,
         class: Class,
     ) -> FlowHandle {
-        let handle = FlowHandle(self.next_handle);
+        let is_datagram_flow = opening.transport == Transport::Udp;
+        let slot = if is_datagram_flow { self.calls.find_vacant_slot() } else { 0 };
+        let handle = FlowHandle::new(self.next_handle, slot);
         self.next_handle += 1;
         self.bind_handle(handle, index, id, opening, class);
         handle
@@ -172,19 +175,12 @@ impl<State> SessionTable<State> {
         self.flows.insert(handle, (index, id));
         self.peers[index].handles.insert(id, handle);
         if opening.transport == Transport::Udp {
-            self.peers[index].session.flows.set_datagram_handle(id, handle.0);
-        }
-        if class == Class::Voice && opening.transport == Transport::Udp {
-            let is_shop = self.side == Side::Shop;
-            let shop = if is_shop { &self.name } else { &self.peers[index].name };
-            self.calls.add_flow(
-                handle,
-                (index, id),
-                self.peers[index].id,
-                shop,
-                is_shop,
-                opening.tuple,
-            );
+            let (peer, is_shop) = (&mut self.peers[index], self.side == Side::Shop);
+            peer.session.flows.set_datagram_handle(id, handle.0);
+            let shop = if is_shop { &self.name } else { &peer.name };
+            let log = (class == Class::Voice)
+                .then(|| CallLog::new(peer.id, shop, is_shop, opening.tuple));
+            self.calls.add_flow(handle, index, id, log);
         }
     }
 

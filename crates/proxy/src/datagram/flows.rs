@@ -7,6 +7,9 @@ use nestgate_wire::{SpareCapacity, Timestamp};
 use super::receiver::DatagramReceiver;
 use crate::flow_descriptor::{FlowId, FlowProfile};
 
+/// They fill the cache line of the queue's header.
+const HINT_COUNT: usize = 31;
+
 /// One datagram flow. The flow table updates `profile` and `is_shed` whenever it changes them.
 #[repr(align(64))]
 pub(crate) struct DatagramFlow {
@@ -24,15 +27,23 @@ const _: () = assert!(size_of::<DatagramFlow>() == 64);
 
 /// The datagram flows of a session, sorted by identifier. Most begin at the back and end at the front.
 #[derive(Default)]
-pub(crate) struct DatagramFlows(VecDeque<DatagramFlow>);
+#[repr(align(64))]
+pub(crate) struct DatagramFlows {
+    flows: VecDeque<DatagramFlow>,
+    /// The index at which a flow with each remainder of its identifier was found last. Each step of a
+    /// binary search would be a cache miss.
+    hints: [u8; HINT_COUNT],
+}
 
 impl DatagramFlows {
     pub(crate) fn find(&self, id: FlowId) -> Option<&DatagramFlow> {
-        Some(&self.0[self.search_index(id).ok()?])
+        Some(&self.flows[self.search_index(id).ok()?])
     }
 
     pub(crate) fn find_mut(&mut self, id: FlowId) -> Option<&mut DatagramFlow> {
-        self.search_index(id).ok().map(|index| &mut self.0[index])
+        let index = self.search_index(id).ok()?;
+        self.hints[id.0 as usize % HINT_COUNT] = index as u8;
+        Some(&mut self.flows[index])
     }
 
     /// Adds the flow, as active at `now`, or else changes how it is treated.
@@ -44,28 +55,34 @@ impl DatagramFlows {
         is_shed: bool,
     ) {
         match self.search_index(id) {
-            Ok(index) => (self.0[index].profile, self.0[index].is_shed) = (profile, is_shed),
+            Ok(index) => {
+                (self.flows[index].profile, self.flows[index].is_shed) = (profile, is_shed)
+            }
             Err(index) => {
                 let receiver = DatagramReceiver::default();
                 let flow =
                     DatagramFlow { id, handle: 0, profile, is_shed, active_at: now, receiver };
-                self.0.insert(index, flow);
+                self.flows.insert(index, flow);
             }
         }
     }
 
     pub(crate) fn remove_flow(&mut self, id: FlowId) {
         if let Ok(index) = self.search_index(id) {
-            self.0.remove(index);
-            self.0.release_spare_capacity();
+            self.flows.remove(index);
+            self.flows.release_spare_capacity();
         }
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &DatagramFlow> {
-        self.0.iter()
+        self.flows.iter()
     }
 
     fn search_index(&self, id: FlowId) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&id, |flow| flow.id)
+        let hint = usize::from(self.hints[id.0 as usize % HINT_COUNT]);
+        if self.flows.get(hint).is_some_and(|flow| flow.id == id) {
+            return Ok(hint);
+        }
+        self.flows.binary_search_by_key(&id, |flow| flow.id)
     }
 }

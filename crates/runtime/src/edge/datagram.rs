@@ -4,7 +4,6 @@
 //! has a socket of its own, so that a flood of it neither delays nor displaces voice.
 
 mod handover;
-mod order;
 mod receive;
 
 use std::collections::VecDeque;
@@ -16,17 +15,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use etherparse::{Ipv6Header, UdpHeader};
 use mio::{Interest, Registry};
-use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, PoolHop, Refusal};
+use nestgate_flow::{DatagramFlow, DatagramTable, Route, reverse_tuple};
+use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, Refusal};
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{FlowTuple, MAX_REALTIME_AGE, SpareCapacity, Timestamp};
-use rustc_hash::FxHashMap;
 use rustix::thread::sched_getcpu;
 use slab::Slab;
 use socket2::{Socket, Type};
 use tracing::debug;
 
 pub(super) use self::handover::DatagramFlowState;
-use self::order::ArrivalOrder;
 use super::backlog_barrier::BacklogBarrier;
 use super::dispatch::Origin;
 use super::neighbor::Neighbors;
@@ -84,9 +82,7 @@ pub(super) struct Datagrams {
     sockets: Slab<DatagramSocket>,
     /// Indexes of readable sockets, by `Priority as usize`; they can be stale.
     ready: [VecDeque<usize>; 2],
-    flows: FxHashMap<FlowHandle, Flow>,
-    /// Oldest first, and the oldest sends. There are two if both ends have opened one at once.
-    handles: FxHashMap<Addresses, Vec<FlowHandle>>,
+    pub(super) table: DatagramTable,
     /// The owner empties it after each call that reads or delivers.
     pub(super) pending: VecDeque<PendingDatagram>,
     wall_clock: WallClock,
@@ -115,49 +111,6 @@ struct DatagramSocket {
     step_count: u64,
 }
 
-/// The addresses of a flow on the local network.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Addresses {
-    application: SocketAddr,
-    /// The address that the application sends to.
-    gateway: SocketAddr,
-}
-
-impl From<FlowTuple> for Addresses {
-    fn from(FlowTuple { source, destination }: FlowTuple) -> Self {
-        Self { application: source, gateway: destination }
-    }
-}
-
-struct Flow {
-    addresses: Addresses,
-    route: Route,
-    held_count: usize,
-    /// A call has two flows while it moves to another connector, and must stay in order. Only a
-    /// datagram with a later deadline was certainly sent after the other flow's latest was written.
-    superseded_until: Timestamp,
-    written_at: Timestamp,
-    has_siblings: bool,
-    order: ArrivalOrder,
-    /// When the latest datagram that a socket has received for it arrived, and that socket's priority.
-    received_at: Timestamp,
-    socket_priority: Priority,
-    /// When to check next that this is the priority of its class.
-    check_class_at: Timestamp,
-    /// The smallest MTU that a router toward the application has reported in IPv6.
-    path_mtu: Option<u16>,
-}
-
-/// How datagrams are written to the application. The payload is a socket index.
-#[derive(Clone, Copy)]
-enum Route {
-    Raw,
-    /// The application is in another shop.
-    Transit,
-    Forward(usize),
-    Connected(usize),
-}
-
 impl Datagrams {
     pub(super) fn new(registry: &Registry, options: SocketOptions) -> io::Result<Self> {
         let wall_clock = WallClock::new(registry, Source::ClockStep.into())?;
@@ -165,8 +118,7 @@ impl Datagrams {
             options,
             sockets: Slab::new(),
             ready: Default::default(),
-            flows: FxHashMap::default(),
-            handles: FxHashMap::default(),
+            table: DatagramTable::default(),
             pending: VecDeque::new(),
             step_count: wall_clock.get_step_count(),
             wall_clock,
@@ -232,43 +184,6 @@ impl Datagrams {
         }
     }
 
-    /// The flow for a datagram that a local application has sent with `tuple`.
-    pub(super) fn find_flow(&self, tuple: FlowTuple) -> Option<FlowHandle> {
-        self.handles.get(&tuple.into())?.first().copied()
-    }
-
-    /// Records that a socket has received a datagram of `flow` at `received_at`.
-    pub(super) fn record_arrival(&mut self, flow: FlowHandle, received_at: Timestamp) {
-        self.flows.entry(flow).and_modify(|flow| flow.received_at = received_at);
-    }
-
-    /// The arrival time to give a datagram of `flow`. It is too old if another way has overtaken it.
-    pub(super) fn order_datagram(
-        &mut self,
-        now: Timestamp,
-        flow: FlowHandle,
-        received_at: Timestamp,
-        hop: PoolHop,
-    ) -> Timestamp {
-        let Some(flow) = self.flows.get_mut(&flow) else { return received_at };
-        received_at - flow.order.record_datagram(now, received_at, hop)
-    }
-
-    /// Whether a datagram that has arrived after `time` follows all that a socket has received.
-    pub(super) fn is_in_order(&self, flow: FlowHandle, time: Timestamp) -> bool {
-        self.flows.get(&flow).is_none_or(|flow| flow.received_at <= time)
-    }
-
-    /// Takes the `mtu` of a packet-too-big error about datagrams to the source of `tuple`. The
-    /// kernel only forwards such an error, because it is addressed to the preserved source.
-    pub(super) fn reduce_path_mtu(&mut self, tuple: FlowTuple, mtu: u16) {
-        for handle in self.handles.get(&tuple.into()).into_iter().flatten() {
-            self.flows.entry(*handle).and_modify(|flow| {
-                flow.path_mtu = Some(flow.path_mtu.map_or(mtu, |known| known.min(mtu)));
-            });
-        }
-    }
-
     /// Opens the flow of an intercepted datagram.
     pub(super) fn open_transparent_flow(
         &mut self,
@@ -277,22 +192,21 @@ impl Datagrams {
         is_from_shop: bool,
     ) -> Result<FlowHandle, Refusal> {
         let flow = edge.open_flow(get_time(), request)?;
-        let route = if is_from_shop { Route::Transit } else { Route::Raw };
-        self.insert_flow(flow, request.tuple.into(), route);
+        let route = if is_from_shop { Route::Transit } else { Route::Transparent };
+        self.table.insert_flow(flow, request.tuple, route);
         Ok(flow)
     }
 
     /// Adds a flow that a shop opened to another shop.
     pub(super) fn connect_to_shop(&mut self, flow: FlowHandle, tuple: FlowTuple) {
-        let addresses = Addresses { application: tuple.destination, gateway: tuple.source };
-        self.insert_flow(flow, addresses, Route::Transit);
+        self.table.insert_flow(flow, reverse_tuple(tuple), Route::Transit);
     }
 
     /// Closes a forward's socket. Returns its flows, which the caller resets.
     pub(super) fn close_listener(&mut self, index: usize) -> Vec<FlowHandle> {
-        let is_affected = |flow: &Flow| matches!(flow.route, Route::Forward(used) if used == index);
-        let affected = self.flows.iter().filter(|(_, flow)| is_affected(flow));
-        let affected: Vec<_> = affected.map(|(handle, _)| *handle).collect();
+        let flows = self.table.list_flows().into_iter();
+        let affected = flows.filter(|(_, flow)| flow.route == Route::Forward(index as u32));
+        let affected: Vec<_> = affected.map(|(handle, _)| handle).collect();
         affected.iter().for_each(|flow| self.close(*flow));
         self.sockets.remove(index);
         affected
@@ -308,7 +222,7 @@ impl Datagrams {
     ) -> io::Result<()> {
         let application = tuple.destination;
         if preserves_source {
-            self.insert_flow(flow, Addresses { application, gateway: tuple.source }, Route::Raw);
+            self.table.insert_flow(flow, reverse_tuple(tuple), Route::Transparent);
             return Ok(());
         }
         let socket = create_socket(application.ip(), Type::DGRAM, None, self.options.get_mark())?;
@@ -316,20 +230,18 @@ impl Datagrams {
         permit_fragmentation(&socket)?;
         socket.connect(&application.into())?;
         let gateway = to_ip_address(&socket.local_addr()?)?;
-        let route = Route::Connected(self.insert_socket(registry, Arc::new(socket), None)?);
-        self.insert_flow(flow, Addresses { application, gateway }, route);
+        let route = Route::Connected(self.insert_socket(registry, Arc::new(socket), None)? as u32);
+        self.table.insert_flow(
+            flow,
+            FlowTuple { source: application, destination: gateway },
+            route,
+        );
         Ok(())
     }
 
     pub(super) fn close(&mut self, handle: FlowHandle) {
-        let Some(flow) = self.flows.remove(&handle) else { return };
-        let handles = self.handles.entry(flow.addresses).or_default();
-        handles.retain(|other| *other != handle);
-        if handles.is_empty() {
-            self.handles.remove(&flow.addresses);
-        }
-        if let Route::Connected(index) = flow.route {
-            self.lingering.push_back((get_time() + LINGER_TIME, index));
+        if let Some(Route::Connected(index)) = self.table.remove_flow(handle).map(|it| it.route) {
+            self.lingering.push_back((get_time() + LINGER_TIME, index as usize));
             if self.lingering.len() > MAX_LINGERING_SOCKETS {
                 self.close_lingering_socket(Timestamp::MAX);
             }
@@ -344,6 +256,12 @@ impl Datagrams {
         }
     }
 
+    pub(super) fn handle_network_change(&mut self) {
+        if self.neighbors.handle_changes() {
+            self.table.clear_resolutions();
+        }
+    }
+
     pub(super) fn handle_clock_step(&mut self) {
         self.wall_clock.handle_step();
     }
@@ -352,8 +270,7 @@ impl Datagrams {
         // A handover, even one that has failed, leaves them disabled.
         self.enable_video_sockets(true);
         self.neighbors.remove_expired(get_time());
-        self.flows.release_spare_capacity();
-        self.handles.release_spare_capacity();
+        self.table.release_spare_capacity();
         while self.close_lingering_socket(get_time()) {}
     }
 
@@ -393,7 +310,7 @@ impl Datagrams {
             self.retry_at = start + RETRY_INTERVAL;
             let held = std::mem::take(&mut self.held);
             for delivery in &held {
-                self.flows.entry(delivery.flow).and_modify(|flow| flow.held_count = 0);
+                self.table.get_flow(delivery.flow).into_iter().for_each(|flow| flow.held_count = 0);
             }
             held.into_iter().for_each(|delivery| self.deliver(edge, raw, delivery));
         }
@@ -401,24 +318,27 @@ impl Datagrams {
 
     /// Writes a datagram to its application, unless it is too old.
     pub(super) fn deliver(&mut self, edge: &mut impl Edge, raw: &RawSockets, delivery: Delivery) {
-        let Some(flow) = self.flows.get_mut(&delivery.flow) else {
+        let Some(flow) = self.table.get_flow(delivery.flow) else {
             return edge.confirm_datagram(get_time(), delivery.datagram_id, DatagramOutcome::Lost);
         };
         let is_transit = matches!(flow.route, Route::Transit);
         // The kernel would keep the datagram for up to 3 s while it resolves the next hop.
-        let Addresses { application, gateway } = flow.addresses;
-        let is_sendable = !is_transit
+        let FlowTuple { source: application, destination: gateway } = flow.tuple;
+        let now = get_time();
+        if !is_transit && now >= flow.resolved_until {
+            flow.resolved_until = self.neighbors.resolve_next_hop(now, gateway.ip(), application);
+        }
+        let is_sendable = now < flow.resolved_until
             && flow.held_count == 0
-            && self.neighbors.is_resolved(get_time(), gateway.ip(), application)
-            && self.barrier.admit_write(get_time(), sched_getcpu());
+            && self.barrier.admit_write(now, sched_getcpu());
         let deadline = delivery.deadline - WRITE_ALLOWANCE;
-        let outcome = if delivery.deadline < flow.superseded_until {
+        let outcome = if flow.is_superseded(delivery.deadline) {
             DatagramOutcome::Expired
         } else if is_transit {
             DatagramOutcome::Delivered
         } else if is_sendable {
             write_datagram(&self.sockets, raw, flow, &delivery, deadline)
-        } else if get_time() >= deadline {
+        } else if now >= deadline {
             DatagramOutcome::Expired
         } else if self.held.len() < MAX_HELD_DATAGRAMS {
             flow.held_count += 1;
@@ -428,14 +348,7 @@ impl Datagrams {
         };
         let now = get_time();
         if outcome == DatagramOutcome::Delivered {
-            flow.written_at = now;
-        }
-        if flow.has_siblings && outcome == DatagramOutcome::Delivered {
-            for sibling in self.handles[&flow.addresses].iter().filter(|it| **it != delivery.flow) {
-                self.flows
-                    .entry(*sibling)
-                    .and_modify(|it| it.superseded_until = now + MAX_REALTIME_AGE);
-            }
+            self.table.record_delivery(now, delivery.flow);
         }
         if is_transit && outcome == DatagramOutcome::Delivered {
             let Delivery { traffic_class, ref payload, deadline, .. } = delivery;
@@ -449,14 +362,14 @@ impl Datagrams {
 
     /// Tells the application that a datagram of `flow` was not delivered.
     pub(super) fn report_loss(
-        &self,
+        &mut self,
         raw: &RawSockets,
         flow: FlowHandle,
         length: usize,
         payload_prefix: &[u8],
     ) {
-        if let Some(Flow { addresses, .. }) = self.flows.get(&flow) {
-            raw.report_datagram(addresses.application, addresses.gateway, length, payload_prefix);
+        if let Some(DatagramFlow { tuple, .. }) = self.table.get_flow(flow) {
+            raw.report_datagram(tuple.source, tuple.destination, length, payload_prefix);
         }
     }
 
@@ -496,35 +409,6 @@ impl Datagrams {
             step_count,
         }))
     }
-
-    fn insert_flow(&mut self, handle: FlowHandle, addresses: Addresses, route: Route) {
-        let handles = self.handles.entry(addresses).or_default();
-        let has_siblings = !handles.is_empty();
-        let mut superseded_until = Timestamp::ZERO;
-        for sibling in handles.iter() {
-            self.flows.entry(*sibling).and_modify(|flow| {
-                flow.has_siblings = true;
-                superseded_until = superseded_until.max(flow.written_at + MAX_REALTIME_AGE);
-            });
-        }
-        handles.push(handle);
-        self.flows.insert(
-            handle,
-            Flow {
-                addresses,
-                route,
-                held_count: 0,
-                superseded_until,
-                written_at: Timestamp::ZERO,
-                has_siblings,
-                order: ArrivalOrder::default(),
-                received_at: Timestamp::ZERO,
-                socket_priority: Priority::Urgent,
-                check_class_at: Timestamp::ZERO,
-                path_mtu: None,
-            },
-        );
-    }
 }
 
 impl DatagramSocket {
@@ -549,18 +433,18 @@ fn configure_datagram_socket(socket: &Socket, family: SocketAddr) -> io::Result<
 fn write_datagram(
     sockets: &Slab<DatagramSocket>,
     raw: &RawSockets,
-    flow: &Flow,
+    flow: &DatagramFlow,
     &Delivery { traffic_class, ref payload, .. }: &Delivery,
     deadline: Timestamp,
 ) -> DatagramOutcome {
-    let Addresses { application, gateway } = flow.addresses;
+    let FlowTuple { source: application, destination: gateway } = flow.tuple;
     let datagram =
         Datagram { destination: Some(application), traffic_class, payload, ..Datagram::default() };
     let packet_length = Ipv6Header::LEN + UdpHeader::LEN + payload.len();
     let exceeded_mtu = flow.path_mtu.filter(|mtu| packet_length > usize::from(*mtu));
     // While the option is on, ICMP errors would collect in the socket's receive buffer.
-    let send_on_socket = |index: usize, datagram| {
-        let socket = &sockets[index].socket;
+    let send_on_socket = |index: u32, datagram| {
+        let socket = &sockets[index as usize].socket;
         set_error_reporting(socket, application.ip(), true)?;
         let result = send_before(socket, datagram, deadline);
         _ = set_error_reporting(socket, application.ip(), false);
@@ -569,11 +453,11 @@ fn write_datagram(
     // An ICMP error for an earlier datagram fails one write on a connected socket.
     for _ in 0..2 {
         let result = match flow.route {
-            Route::Raw if let Some(mtu) = exceeded_mtu => {
+            Route::Transparent if let Some(mtu) = exceeded_mtu => {
                 let tuple = FlowTuple { source: gateway, destination: application };
                 raw.send_fragments(tuple, traffic_class, payload, mtu, deadline)
             }
-            Route::Raw | Route::Transit => {
+            Route::Transparent | Route::Transit => {
                 raw.send_datagram(gateway, application, traffic_class, payload, deadline)
             }
             Route::Forward(index) => {

@@ -4,7 +4,7 @@
 use std::net::IpAddr;
 
 use nestgate_node::{
-    Edge, FlowRequest, PacketHeaders, PacketKind, PoolHop, Refusal, SegmentLayout,
+    Edge, FlowHandle, FlowRequest, PacketHeaders, PacketKind, PoolHop, Refusal, SegmentLayout,
 };
 use nestgate_policy::Protocol;
 use nestgate_wire::packet::Priority;
@@ -75,7 +75,7 @@ impl EdgeSockets {
             return;
         }
         if let Some(mtu) = headers.parse_datagram_mtu(packet) {
-            self.datagrams.reduce_path_mtu(headers.tuple, mtu);
+            self.datagrams.table.reduce_path_mtu(headers.tuple, mtu);
         }
         // The sender could not know whether a datagram flow here needs it whole. A fragment that
         // was only held must follow the others, which may have found the owner without a wait.
@@ -122,7 +122,10 @@ impl EdgeSockets {
     ) -> Result<(), Refusal> {
         let (now, PacketHeaders { tuple, traffic_class, .. }) = (get_time(), *headers);
         let is_datagram = headers.protocol == Protocol::UDP && headers.kind == PacketKind::Data;
-        if origin == Origin::Routed && is_datagram && self.datagrams.find_flow(tuple).is_some() {
+        if origin == Origin::Routed
+            && is_datagram
+            && self.datagrams.table.find_flow(tuple).is_some()
+        {
             return self.carry_unmarked_datagram(edge, headers, packet, received_at);
         }
         let payload = match origin {
@@ -134,11 +137,15 @@ impl EdgeSockets {
         let mut has_no_path = origin == Origin::Refused
             || (hop.held_at.is_some()
                 && payload.is_some()
-                && self.datagrams.find_flow(tuple).is_some_and(|it| !edge.has_datagram_path(it)));
+                && self
+                    .datagrams
+                    .table
+                    .find_flow(tuple)
+                    .is_some_and(|it| !edge.has_datagram_path(it)));
         if let Some(payload) = payload.filter(|_| !has_no_path)
-            && let Some(flow) = self.datagrams.find_flow(tuple)
+            && let Some(flow) = self.datagrams.table.find_flow(tuple)
         {
-            let received_at = self.datagrams.order_datagram(now, flow, received_at, hop);
+            let received_at = self.order_datagram(now, flow, received_at, hop);
             match edge.send_datagram(now, flow, received_at, traffic_class, payload) {
                 Err(Refusal::NoPath) => has_no_path = true,
                 result => return result,
@@ -175,8 +182,12 @@ impl EdgeSockets {
         if self.tun.is_none() || !edge.is_routed(now, request) {
             let is_from_shop = self.is_shop_address(tuple.source.ip());
             let flow = self.datagrams.open_transparent_flow(edge, request, is_from_shop)?;
-            self.datagrams.record_arrival(flow, received_at);
-            let received_at = self.datagrams.order_datagram(now, flow, received_at, hop);
+            self.datagrams
+                .table
+                .get_flow(flow)
+                .into_iter()
+                .for_each(|it| it.record_first_arrival(received_at));
+            let received_at = self.order_datagram(now, flow, received_at, hop);
             return edge.send_datagram(get_time(), flow, received_at, traffic_class, payload);
         }
         if packet.len() <= TUN_MTU.into() {
@@ -184,6 +195,17 @@ impl EdgeSockets {
         }
         let fragments = fragment_udp_packet(packet, TUN_MTU.into()).ok_or(Refusal::Denied)?;
         fragments.iter().try_for_each(|fragment| edge.send_ip_packet(now, fragment))
+    }
+
+    fn order_datagram(
+        &mut self,
+        now: Timestamp,
+        flow: FlowHandle,
+        received_at: Timestamp,
+        hop: PoolHop,
+    ) -> Timestamp {
+        let flow = self.datagrams.table.get_flow(flow);
+        flow.map_or(received_at, |it| it.order_datagram(now, received_at, hop.sender, hop.held_at))
     }
 
     /// Whether a packet belongs to a proxied connection. One stays proxied when a reload adds its port
@@ -209,8 +231,10 @@ impl EdgeSockets {
         if headers.permits_icmp_error() && !self.is_shop_address(tuple.source.ip()) {
             self.raw.record_realtime_flow(tuple, Priority::Urgent);
         }
-        let flow = self.datagrams.find_flow(tuple);
-        let is_in_order = flow.is_none_or(|flow| self.datagrams.is_in_order(flow, received_at));
+        let flow = self.datagrams.table.find_flow(tuple);
+        let is_in_order = flow
+            .and_then(|it| self.datagrams.table.get_flow(it))
+            .is_none_or(|it| it.is_in_order(received_at));
         if !is_in_order || PacketHeaders::parse_datagram(packet).is_none() {
             return Err(Refusal::NoPath);
         }
@@ -221,7 +245,7 @@ impl EdgeSockets {
     /// writes with the far application's address, so it needs `preserve_source`.
     pub(super) fn open_requested_flow(&mut self, edge: &mut impl Edge, request: FlowRequest) {
         let tuple = request.tuple;
-        if !self.options.preserves_source || self.datagrams.find_flow(tuple).is_some() {
+        if !self.options.preserves_source || self.datagrams.table.find_flow(tuple).is_some() {
             return;
         }
         let is_from_shop = self.is_shop_address(tuple.source.ip());

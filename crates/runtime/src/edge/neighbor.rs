@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 use mio::{Interest, Registry};
-use nestgate_wire::{MAX_REALTIME_AGE, SpareCapacity, Timestamp};
+use nestgate_wire::{SpareCapacity, Timestamp};
 use netlink_packet_core::{NLM_F_ACK, NLM_F_CREATE};
 use netlink_packet_route::RouteNetlinkMessage;
 use netlink_packet_route::neighbour::{NeighbourAttribute, NeighbourFlags, NeighbourMessage};
@@ -56,8 +56,13 @@ struct Entry {
     /// When the address was first found unresolved; `None` if it is resolved.
     unresolved_since: Option<Timestamp>,
     expires_at: Timestamp,
-    used_at: Timestamp,
     next_hop: Option<NextHop>,
+}
+
+impl Entry {
+    fn get_resolved_end(&self) -> Timestamp {
+        if self.unresolved_since.is_none() { self.expires_at } else { Timestamp::ZERO }
+    }
 }
 
 /// What a notification can have invalidated.
@@ -104,32 +109,29 @@ impl Neighbors {
         })
     }
 
-    /// Whether the next hop from `source` toward `destination` is resolved. If it is not, resolution is
-    /// started.
-    pub(super) fn is_resolved(
+    /// Returns until when the next hop from `source` toward `destination` counts as resolved, unless
+    /// [`handle_changes`](Self::handle_changes) returns true. If it is not, resolution is started.
+    pub(super) fn resolve_next_hop(
         &mut self,
         now: Timestamp,
         source: IpAddr,
         destination: SocketAddr,
-    ) -> bool {
+    ) -> Timestamp {
         let (address, scope) = match destination {
             SocketAddr::V6(it) if it.ip().is_unicast_link_local() => {
                 (destination.ip(), it.scope_id())
             }
             _ => (destination.ip(), 0),
         };
-        let previous = self.entries.get_mut(&(source, address, scope)).map(|entry| {
-            entry.used_at = now;
-            *entry
-        });
+        let previous = self.entries.get(&(source, address, scope)).copied();
         if let Some(entry) = previous.filter(|entry| now < entry.expires_at) {
-            return entry.unresolved_since.is_none();
+            return entry.get_resolved_end();
         }
         // Without a route, the write itself fails at once.
         let next_hop = self.query_next_hop(source, address, scope);
         let state = next_hop.map_or(libc::NUD_NOARP, |hop| self.query_state(hop));
         let expires_at = now + RESOLVED_LIFETIME;
-        let mut entry = Entry { unresolved_since: None, expires_at, used_at: now, next_hop };
+        let mut entry = Entry { unresolved_since: None, expires_at, next_hop };
         if state & VALID_STATES == 0 {
             if state != libc::NUD_INCOMPLETE
                 && let Some(Err(error)) = next_hop.map(|hop| self.start_resolution(address, hop))
@@ -141,13 +143,13 @@ impl Neighbors {
             entry = Entry { unresolved_since: Some(since), expires_at: now + interval, ..entry };
         }
         self.entries.insert((source, address, scope), entry);
-        entry.unresolved_since.is_none()
+        entry.get_resolved_end()
     }
 
     /// Reads the kernel's notifications, and removes the resolved entries that they invalidate.
-    pub(super) fn handle_changes(&mut self, now: Timestamp) {
-        let get_used_hop = |it: &Entry| it.next_hop.filter(|_| now - it.used_at < MAX_REALTIME_AGE);
-        let mut lost_hops = BTreeSet::new();
+    /// Returns whether there were any.
+    pub(super) fn handle_changes(&mut self) -> bool {
+        let (mut lost_hops, entry_count) = (BTreeSet::new(), self.entries.len());
         let has_overflowed = self.monitor.take_changes(|kind, message| {
             let Some(change) = parse_change(kind, message) else { return false };
             self.entries.retain(|(_, destination, _), entry| {
@@ -159,14 +161,14 @@ impl Neighbors {
                         entry.next_hop.is_some_and(|hop| hop.interface_index == index)
                     }
                 };
-                lost_hops.extend(get_used_hop(entry).filter(|_| is_affected));
+                lost_hops.extend(entry.next_hop.filter(|_| is_affected));
                 !is_affected
             });
             false
         });
         if has_overflowed {
             let resolved = self.entries.extract_if(|_, entry| entry.unresolved_since.is_none());
-            lost_hops.extend(resolved.filter_map(|(_, entry)| get_used_hop(&entry)));
+            lost_hops.extend(resolved.filter_map(|(_, entry)| entry.next_hop));
         }
         // A datagram that was written between the change and its notification waits in the kernel's
         // entry. Deleting the entry discards it.
@@ -177,6 +179,7 @@ impl Neighbors {
                 debug!(address = %hop.address, %error, "cannot delete a neighbor entry");
             }
         }
+        self.entries.len() < entry_count
     }
 
     pub(super) fn is_local(&mut self, address: IpAddr) -> bool {

@@ -142,6 +142,7 @@ impl EdgeSockets {
         if kind == LookupKind::Datagram {
             return self
                 .datagrams
+                .table
                 .find_flow(tuple)
                 .map_or(FlowPresence::Absent, |_| FlowPresence::Open);
         }

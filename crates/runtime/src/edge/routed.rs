@@ -85,7 +85,8 @@ impl EdgeSockets {
     ) -> usize {
         let (now, Some(headers)) = (get_time(), PacketHeaders::parse(packet)) else { return 0 };
         if edge.has_routed_flow(now, &headers) {
-            let is_sent = (layout.is_tcp || self.datagrams.find_flow(headers.tuple).is_none())
+            let is_sent = (layout.is_tcp
+                || self.datagrams.table.find_flow(headers.tuple).is_none())
                 && !self.is_stream_packet(edge, &headers)
                 && self.is_owner(edge, &headers, packet, received_at)
                 && edge.send_ip_segments(now, packet, Some(layout)).is_ok();

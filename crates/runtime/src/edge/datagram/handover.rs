@@ -6,10 +6,11 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use mio::Registry;
-use nestgate_node::FlowHandle;
+use nestgate_flow::{FlowHandle, Route};
+use nestgate_wire::FlowTuple;
 use serde::{Deserialize, Serialize};
 
-use super::{Addresses, DatagramSocket, Datagrams, Route};
+use super::{DatagramSocket, Datagrams};
 use crate::socket::covers_forward_address;
 
 #[derive(Serialize, Deserialize)]
@@ -41,20 +42,19 @@ impl Datagrams {
         &'a self,
         sockets: &mut Vec<BorrowedFd<'a>>,
     ) -> Vec<DatagramFlowState> {
-        let states = self.handles.values().flatten().map(|&handle| {
-            let flow = &self.flows[&handle];
+        let states = self.table.list_flows().into_iter().map(|(handle, flow)| {
             let route = match flow.route {
-                Route::Raw => RouteState::Raw,
+                Route::Transparent => RouteState::Raw,
                 Route::Transit => RouteState::Transit,
                 Route::Forward(index) => {
-                    RouteState::Forward { listen: self.sockets[index].get_local_address() }
+                    RouteState::Forward { listen: self.sockets[index as usize].get_local_address() }
                 }
                 Route::Connected(index) => {
-                    sockets.push(self.sockets[index].socket.as_fd());
+                    sockets.push(self.sockets[index as usize].socket.as_fd());
                     RouteState::Connected
                 }
             };
-            let Addresses { application, gateway } = flow.addresses;
+            let FlowTuple { source: application, destination: gateway } = flow.tuple;
             DatagramFlowState { flow: handle, application, gateway, route }
         });
         states.collect()
@@ -68,7 +68,7 @@ impl Datagrams {
     ) -> io::Result<()> {
         for DatagramFlowState { flow, application, gateway, route } in states {
             let route = match route {
-                RouteState::Raw => Route::Raw,
+                RouteState::Raw => Route::Transparent,
                 RouteState::Transit => Route::Transit,
                 RouteState::Forward { listen } => {
                     let mut listeners = self.sockets.iter().filter(|(_, it)| it.ingress.is_some());
@@ -81,14 +81,20 @@ impl Datagrams {
                     else {
                         continue;
                     };
-                    Route::Forward(index)
+                    Route::Forward(index as u32)
                 }
                 RouteState::Connected => {
                     let socket = sockets.next().ok_or(io::ErrorKind::UnexpectedEof)?;
-                    Route::Connected(self.insert_socket(registry, Arc::new(socket.into()), None)?)
+                    Route::Connected(
+                        self.insert_socket(registry, Arc::new(socket.into()), None)? as u32
+                    )
                 }
             };
-            self.insert_flow(flow, Addresses { application, gateway }, route);
+            self.table.insert_flow(
+                flow,
+                FlowTuple { source: application, destination: gateway },
+                route,
+            );
         }
         Ok(())
     }

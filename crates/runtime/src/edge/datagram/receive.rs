@@ -1,12 +1,11 @@
 //! Reads the datagrams of local applications.
 
-use std::time::Duration;
-
-use nestgate_node::{Edge, FlowRequest, PoolHop, Refusal};
+use nestgate_flow::Route;
+use nestgate_node::{Edge, FlowRequest, Refusal};
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{Class, FlowTuple, Timestamp, Transport};
 
-use super::{Addresses, Arrival, Datagrams, PendingDatagram, Route};
+use super::{Arrival, Datagrams, PendingDatagram};
 use crate::clock::get_time;
 use crate::edge::Ingress;
 use crate::edge::dispatch::Origin;
@@ -14,8 +13,6 @@ use crate::edge::raw::RawSockets;
 use crate::edge::udp_packet::build_udp_packet;
 use crate::socket::{ReceiveBatch, to_ip_address};
 
-/// How often a flow's class is compared with the socket on which its datagrams arrive.
-const CLASS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The most datagrams that an exiting worker reads from one socket. It exceeds a full buffer.
 const MAX_FINAL_READ_COUNT: usize = 1 << 14;
 
@@ -32,8 +29,8 @@ impl Datagrams {
         socket.is_queued = batch.receive(&socket.socket, usize::MAX);
         // The error for a preserved source is routed to it, but this one has reached only the socket.
         if batch.is_refused
-            && let Some(addresses) = get_connected_addresses(&socket.socket)
-            && let Some(&flow) = self.handles.get(&addresses).and_then(|flows| flows.first())
+            && let Some(tuple) = get_connected_tuple(&socket.socket)
+            && let Some(flow) = self.table.find_flow(tuple)
         {
             edge.report_closed_port(get_time(), flow);
         }
@@ -98,7 +95,7 @@ impl Datagrams {
     ) -> Result<(), Refusal> {
         let Arrival { tuple, traffic_class, payload, .. } = *arrival;
         let ingress = self.sockets[index].ingress;
-        let flow = match (self.find_flow(tuple), ingress) {
+        let flow = match (self.table.find_flow(tuple), ingress) {
             (Some(flow), _) => flow,
             (None, None) => return Err(Refusal::Denied),
             (None, Some(Ingress::Transparent)) => {
@@ -112,29 +109,22 @@ impl Datagrams {
                     dscp: traffic_class >> 2,
                 };
                 let flow = edge.open_forwarded_flow(now, request, tuple.source.ip())?;
-                self.insert_flow(flow, tuple.into(), Route::Forward(index));
+                self.table.insert_flow(flow, tuple, Route::Forward(index as u32));
                 flow
             }
         };
-        let handle = flow;
-        if let Some(flow) = self.flows.get_mut(&handle) {
-            // The kernel's rules have moved the flow to the other socket, which was read first.
-            let priority = self.sockets[index].priority;
-            if priority != flow.socket_priority && received_at < flow.received_at {
-                return Err(Refusal::NoPath);
-            }
-            (flow.received_at, flow.socket_priority) = (received_at, priority);
-            // The rules do not know the class of a reply, or that a push has changed a class.
-            if now >= flow.check_class_at && matches!(ingress, Some(Ingress::Transparent)) {
-                flow.check_class_at = now + CLASS_CHECK_INTERVAL;
-                let is_elastic = edge.get_flow_class(handle) >= Some(Class::Video);
-                let expected = if is_elastic { Priority::Elastic } else { Priority::Urgent };
-                if priority != expected {
-                    raw.record_realtime_flow(tuple, expected);
-                }
+        let (priority, record) = (self.sockets[index].priority, self.table.get_flow(flow));
+        let record = record.ok_or(Refusal::NoPath)?;
+        // The rules do not know the class of a reply, or that a push has changed a class.
+        let is_check_due = record.record_arrival(received_at, priority).ok_or(Refusal::NoPath)?;
+        if is_check_due && matches!(ingress, Some(Ingress::Transparent)) {
+            let is_elastic = edge.get_flow_class(flow) >= Some(Class::Video);
+            let expected = if is_elastic { Priority::Elastic } else { Priority::Urgent };
+            if priority != expected {
+                raw.record_realtime_flow(tuple, expected);
             }
         }
-        let ordered_at = self.order_datagram(now, flow, received_at, PoolHop::default());
+        let ordered_at = record.order_datagram(now, received_at, None, None);
         match (edge.send_datagram(now, flow, ordered_at, traffic_class, payload), ingress) {
             (Err(Refusal::NoPath), Some(Ingress::Transparent)) => {
                 self.queue_for_dispatch(arrival, received_at, Origin::Refused);
@@ -155,7 +145,7 @@ impl Datagrams {
     }
 }
 
-fn get_connected_addresses(socket: &socket2::Socket) -> Option<Addresses> {
-    let application = to_ip_address(&socket.peer_addr().ok()?).ok()?;
-    Some(Addresses { application, gateway: to_ip_address(&socket.local_addr().ok()?).ok()? })
+fn get_connected_tuple(socket: &socket2::Socket) -> Option<FlowTuple> {
+    let source = to_ip_address(&socket.peer_addr().ok()?).ok()?;
+    Some(FlowTuple { source, destination: to_ip_address(&socket.local_addr().ok()?).ok()? })
 }
