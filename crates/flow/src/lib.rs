@@ -5,20 +5,26 @@
 
 mod classifier;
 mod datagrams;
+mod first_fragments;
 mod fragments;
 mod handle;
 mod packet;
 mod table;
+mod tcp_packet;
+mod udp_packet;
 
 pub use classifier::{Classifier, FlowKey, ShopProfile};
 pub use datagrams::{DatagramFlow, DatagramTable, Route};
+pub use first_fragments::FirstFragments;
 pub use fragments::{EarlyFragments, FragmentTable};
 pub use handle::{FlowHandle, HandleMap};
 pub use packet::{
-    PacketHeaders, PacketKind, Segment, UnreachableCode, build_unreachable_error,
+    IcmpError, PacketHeaders, PacketKind, Segment, UnreachableCode, build_unreachable_error,
     is_unreachable_error, parse_source_address, reverse_tuple,
 };
 pub use table::{
     AllowedPacket, Carrier, Direction, FlowEvent, FlowEventKind, FlowTable, FlowTableState,
     TrackedFlow, Traffic,
 };
+pub use tcp_packet::{HandshakePacket, Syn, SynAck, build_reset};
+pub use udp_packet::{Reassembler, build_udp_packet, fragment_udp_packet};

@@ -175,6 +175,22 @@ pub fn is_unreachable_error(packet: &[u8]) -> bool {
     })
 }
 
+/// Why a packet was not carried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IcmpError {
+    /// A soft error: sockets without `IP_RECVERR` ignore it, so phones do not hang up.
+    HostUnreachable,
+    /// No route leads to the destination.
+    NetworkUnreachable,
+    /// The policy or a firewall denies it.
+    Prohibited,
+    /// It exceeds an MTU.
+    TooBig {
+        /// In bytes.
+        mtu: u16,
+    },
+}
+
 /// Why the destination of a packet is unreachable.
 #[derive(Clone, Copy)]
 pub enum UnreachableCode {

@@ -11,6 +11,7 @@ mod call_quality;
 mod claim;
 mod connector;
 mod dialer;
+pub mod dispatch;
 mod edge;
 mod health;
 mod hub;

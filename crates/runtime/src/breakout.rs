@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use etherparse::IpSlice;
+use nestgate_flow::IcmpError;
 use nestgate_node::breakout::{Breakout, BreakoutStatus, Direction, Observations};
 use nestgate_node::{Refusal, Shop};
 use nestgate_wire::{MAX_PATHS, PolicyVersion, Timestamp};
@@ -20,7 +21,7 @@ use tracing::{debug, info, warn};
 
 use self::zones::Zones;
 use crate::clock::get_time;
-use crate::edge::raw::{IcmpError, RawSockets, open_raw_socket};
+use crate::edge::raw::{RawSockets, open_raw_socket};
 use crate::handover::inherit_or_open;
 use crate::intercept::{BREAKOUT_DEVICE, BREAKOUT_MARK, RuleInputs};
 use crate::netlink::conntrack::ConntrackSocket;

@@ -2,14 +2,12 @@
 
 mod backlog_barrier;
 mod datagram;
-mod dispatch;
-mod first_fragments;
 mod flow_log;
 mod handover;
+mod host;
 mod listener;
 mod liveness;
 mod neighbor;
-mod pool;
 mod port_shares;
 pub(crate) mod raw;
 mod route_failover;
@@ -17,12 +15,9 @@ mod routed;
 mod socket_lookup;
 mod source_port;
 mod stream;
-mod syn;
 mod tcp;
-mod tcp_packet;
 mod transit;
 mod tun;
-mod udp_packet;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -30,6 +25,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use mio::Registry;
+use nestgate_node::dispatch::{Delivery, DispatchSettings, Dispatcher, Ingress};
 use nestgate_node::{Connector, Edge, Event, FlowHandle, Gateway, select_worker};
 use nestgate_policy::Roster;
 use nestgate_wire::packet::Priority;
@@ -37,9 +33,7 @@ use nestgate_wire::{FlowTuple, ResetReason, Timestamp, Transport};
 use socket2::{Socket, Type};
 use tracing::{debug, warn};
 
-use self::datagram::{Datagrams, Delivery};
-use self::dispatch::Origin;
-use self::first_fragments::FirstFragments;
+use self::datagram::Datagrams;
 use self::flow_log::FlowLog;
 use self::liveness::LivenessDialer;
 use self::port_shares::{PortShares, PortSpace};
@@ -47,7 +41,6 @@ use self::raw::RawSockets;
 use self::socket_lookup::SocketLookup;
 use self::tcp::TcpProxy;
 use self::tun::TunDevice;
-use self::udp_packet::Reassembler;
 use crate::clock::{HostClockReader, get_time};
 use crate::config::{ForwardConfig, InterceptConfig};
 use crate::event_log::EventLog;
@@ -57,7 +50,7 @@ use crate::intercept::{
     BYPASS_MARK, ProxyPorts, TUN_NAME_PREFIX, WorkerTarget, attach_forward_filter,
 };
 use crate::moderator::WakeupModerator;
-use crate::socket::{ReceiveBatch, create_socket, get_unspecified, set_transparent};
+use crate::socket::{ReceiveBatch, create_socket, set_transparent};
 use crate::worker::Applications;
 
 /// What the application side of one worker is told when it starts.
@@ -85,25 +78,16 @@ pub(crate) struct EdgeSockets {
     raw: RawSockets,
     tun: Option<TunDevice>,
     packet_buffer: Vec<u8>,
-    reassembler: Reassembler,
-    first_fragments: FirstFragments,
+    dispatcher: Dispatcher,
     /// Present at a connector that has a TUN device.
     socket_lookup: Option<SocketLookup>,
     liveness: LivenessDialer,
     /// Each forward, with the index of its socket. Only the worker that serves a UDP forward has one.
     forwards: Vec<(ForwardConfig, Option<usize>)>,
-    roster: Option<Arc<Roster>>,
     worker_index: u16,
     worker_count: u16,
     flow_log: FlowLog,
     host_clock: HostClockReader,
-}
-
-/// How a local application's flow reaches the gateway.
-#[derive(Clone, Copy)]
-enum Ingress {
-    Transparent,
-    Forward { destination: SocketAddr },
 }
 
 #[derive(Clone, Copy, Default)]
@@ -131,18 +115,27 @@ impl EdgeSockets {
             udp_ports: PortShares::new(),
             tun: None,
             packet_buffer: Vec::new(),
-            reassembler: Reassembler::new(),
-            first_fragments: FirstFragments::default(),
+            dispatcher: Dispatcher::new(DispatchSettings {
+                has_tun_device: options.is_intercepting,
+                is_connector: settings.is_connector,
+                preserves_source: options.preserves_source,
+                routed_tcp_ports: settings
+                    .intercept
+                    .iter()
+                    .flat_map(|it| it.routed_tcp_ports.clone())
+                    .collect(),
+                seed: rand::random(),
+            }),
             socket_lookup: None,
             liveness: LivenessDialer::new(settings.bind_address),
             forwards: settings.forwards.iter().map(|forward| (forward.clone(), None)).collect(),
-            roster: settings.roster,
             worker_index: settings.worker_index,
             worker_count: settings.worker_count,
             host_clock: settings.host_clock,
             flow_log: FlowLog::new(settings.log, settings.worker_index),
         };
-        sockets.tcp.streams.transits.roster.clone_from(&sockets.roster);
+        sockets.tcp.streams.transits.roster.clone_from(&settings.roster);
+        sockets.dispatcher.roster = settings.roster;
         sockets.open_forwards()?;
         Ok(sockets)
     }
@@ -188,7 +181,7 @@ impl EdgeSockets {
 
     /// Whether this worker serves the shop that `forward` leads to. Worker 0 serves unknown ones.
     fn is_forward_owner(&self, forward: &ForwardConfig) -> bool {
-        let roster = self.roster.as_ref();
+        let roster = self.dispatcher.roster.as_ref();
         let shop = roster.and_then(|roster| roster.find_by_address(forward.destination.ip()));
         let owner = shop.map_or(0, |shop| select_worker(shop.key.derive_id(), self.worker_count));
         owner == self.worker_index
@@ -214,7 +207,7 @@ impl EdgeSockets {
 
     /// Connections wait in the kernel until the roster says which worker serves their shop.
     fn assign_tcp_forwards(&mut self) {
-        let is_owner_known = self.roster.is_some() || self.worker_count == 1;
+        let is_owner_known = self.dispatcher.roster.is_some() || self.worker_count == 1;
         for (forward, index) in &self.forwards {
             if let Some(index) = index.filter(|_| forward.transport == Transport::Tcp) {
                 let is_accepting = is_owner_known && self.is_forward_owner(forward);
@@ -236,17 +229,41 @@ impl EdgeSockets {
         if needs_port && !self.udp_ports.has_headroom(edge, flow, PortSpace::Udp) {
             return Err(ResetReason::LimitReached);
         }
-        self.datagrams.connect(&self.registry, flow, tuple, preserves_source).map_err(|error| {
-            debug!(destination = %tuple.destination, %error, "cannot connect");
-            // A UDP socket that finds no free port gets `EAGAIN`.
-            let is_limit = error.kind() == io::ErrorKind::WouldBlock
-                || stream::classify_connect_error(&error) == ResetReason::LimitReached;
-            if is_limit { ResetReason::LimitReached } else { ResetReason::ConnectFailed }
-        })?;
+        self.datagrams
+            .connect(&mut self.dispatcher.datagrams, &self.registry, flow, tuple, preserves_source)
+            .map_err(|error| {
+                debug!(destination = %tuple.destination, %error, "cannot connect");
+                // A UDP socket that finds no free port gets `EAGAIN`.
+                let is_limit = error.kind() == io::ErrorKind::WouldBlock
+                    || stream::classify_connect_error(&error) == ResetReason::LimitReached;
+                if is_limit { ResetReason::LimitReached } else { ResetReason::ConnectFailed }
+            })?;
         if needs_port {
             self.udp_ports.add_flow(edge, flow, PortSpace::Udp);
         }
         Ok(())
+    }
+
+    fn dispatch_queued(&mut self, edge: &mut impl Edge) {
+        let (dispatcher, mut kernel) = self.get_dispatcher();
+        dispatcher.dispatch_queued(edge, &mut kernel);
+    }
+
+    /// Tells the pool the source ports in use. Connections keep theirs when a policy moves the range.
+    fn report_source_ports(&mut self, edge: &mut impl Edge) {
+        if self.socket_lookup.is_none() {
+            return;
+        }
+        let ports = self.tcp.source_ports.update_used_ports(get_time(), || {
+            let records = edge.iter_flow_records();
+            let connected =
+                records.filter(|it| it.transport == Transport::Tcp && !it.opened_locally);
+            let from_devices = connected.filter(|it| {
+                self.options.is_stream_source_preserved(it.tuple, self.dispatcher.roster.as_deref())
+            });
+            from_devices.filter_map(|it| self.tcp.streams.get_local_port(it.flow)).collect()
+        });
+        downcast_connector(edge).into_iter().for_each(|it| it.set_source_ports(&ports));
     }
 
     fn maintain_liveness(&mut self, edge: &mut impl Edge) {
@@ -259,7 +276,10 @@ impl EdgeSockets {
             let is_moved = !self.is_forward_owner(&self.forwards[index].0);
             let (forward, socket_index) = &mut self.forwards[index];
             let closed = socket_index.take_if(|_| is_moved && forward.transport == Transport::Udp);
-            for flow in closed.into_iter().flat_map(|it| self.datagrams.close_listener(it)) {
+            for flow in closed
+                .into_iter()
+                .flat_map(|it| self.datagrams.close_listener(&mut self.dispatcher.datagrams, it))
+            {
                 edge.reset_flow(get_time(), flow, ResetReason::Shutdown);
             }
         }
@@ -273,7 +293,11 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Source::Datagram(index) => self.datagrams.set_ready(index),
             Source::Listener(index) => self.tcp.listeners.set_ready(index),
             Source::TunDevice(index) => self.tun.iter_mut().for_each(|tun| tun.set_ready(index)),
-            Source::NetworkChange => self.datagrams.handle_network_change(),
+            Source::NetworkChange => {
+                if self.datagrams.neighbors.handle_changes() {
+                    self.dispatcher.datagrams.clear_resolutions();
+                }
+            }
             Source::ClockStep => self.datagrams.handle_clock_step(),
             Source::Wakeup | Source::Tunnel(_) | Source::Tls(_) => {}
         }
@@ -290,35 +314,44 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             edge.set_batch_time(moderator.get_batch_time());
         }
         self.tun.iter_mut().for_each(TunDevice::flush_writes);
-        self.datagrams.serve(edge, priority, &self.raw, batch);
-        self.dispatch_datagrams(edge);
-        self.tcp.serve(edge, priority, moderator);
+        self.datagrams.serve(edge, &mut self.dispatcher, priority, &self.raw, batch);
+        self.dispatch_queued(edge);
+        self.tcp.serve(edge, &mut self.dispatcher.syns, priority, moderator);
         self.send_transit_messages(edge);
         self.read_tun_device(edge, priority, moderator);
-        self.dispatch_transit_resets(edge);
+        self.dispatch_queued(edge);
         if let Some(tun) = &mut self.tun {
-            self.tcp.answer_syns(&self.raw, tun);
+            self.tcp.answer_syns(&mut self.dispatcher.syns, &self.raw, tun);
             tun.flush_writes();
         }
     }
 
     fn handle_event(&mut self, edge: &mut G, event: Event) -> Option<Event> {
+        let event = match event {
+            Event::Datagram { .. } | Event::StreamReadable(_) | Event::StreamWritable(_) => event,
+            Event::PassedPacket { ref packet, hop, .. }
+                if self.receive_transit_message(edge, packet, hop) =>
+            {
+                return None;
+            }
+            event => {
+                let (dispatcher, mut kernel) = self.get_dispatcher();
+                dispatcher.handle_event(edge, &mut kernel, event)?
+            }
+        };
         match event {
-            Event::FlowOpened { flow, transport: Transport::Udp, tuple, .. }
-                if self.is_shop_address(tuple.destination.ip()) =>
-            {
-                self.datagrams.connect_to_shop(flow, tuple);
-            }
-            // Only the TUN device leads to the second shop.
-            Event::FlowOpened { flow, tuple, .. }
-                if self.is_shop_address(tuple.destination.ip()) && self.tun.is_none() =>
-            {
-                edge.reset_flow(get_time(), flow, ResetReason::Denied);
-            }
             Event::FlowOpened { flow, transport: Transport::Tcp, tuple, dscp, .. } => {
-                let preserves_source =
-                    self.options.is_stream_source_preserved(tuple, self.roster.as_deref());
-                self.tcp.connect_stream(edge, flow, tuple, dscp, preserves_source);
+                let preserves_source = self
+                    .options
+                    .is_stream_source_preserved(tuple, self.dispatcher.roster.as_deref());
+                self.tcp.connect_stream(
+                    edge,
+                    &mut self.dispatcher.syns,
+                    flow,
+                    tuple,
+                    dscp,
+                    preserves_source,
+                );
             }
             Event::FlowOpened { flow, transport: Transport::Udp, tuple, .. } => {
                 if let Err(reason) = self.connect_datagram_flow(edge, flow, tuple) {
@@ -331,48 +364,42 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::StreamUrgent { flow, offset } => {
                 self.tcp.streams.set_urgent_offset(flow, offset)
             }
-            Event::StreamConnected { flow, dscp } => self.accept_syn(edge, flow, dscp),
             Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
                 self.tcp.streams.schedule_flow(flow);
             }
             Event::ConfirmationRequested(flow) => self.tcp.streams.confirm_deferred(edge, flow),
             Event::FlowClosed(record) => {
-                self.tcp.close_flow(edge, record.flow, record.end);
-                self.datagrams.close(record.flow);
+                self.tcp.close_flow(record.flow, record.end);
+                self.datagrams.close(&mut self.dispatcher.datagrams, record.flow);
                 self.udp_ports.remove_flow(record.flow);
                 self.flow_log.record_closed_flow(*record);
             }
             Event::Datagram { flow, deadline, traffic_class, payload, datagram_id } => {
                 self.datagrams.deliver(
                     edge,
+                    &mut self.dispatcher,
                     &self.raw,
                     Delivery { flow, deadline, traffic_class, payload, datagram_id },
                 );
-                self.dispatch_datagrams(edge);
+                self.dispatch_queued(edge);
             }
             Event::DatagramUndelivered { flow, length, payload_prefix } => {
-                self.datagrams.report_loss(&self.raw, flow, length, &payload_prefix);
+                let tuple = self.dispatcher.datagrams.get_flow(flow)?.tuple;
+                self.raw.report_datagram(tuple.source, tuple.destination, length, &payload_prefix);
             }
-            Event::DatagramFlowNeeded(request) => self.open_requested_flow(edge, request),
             Event::IpPacket { packet, segment_size, is_reply } => {
-                self.deliver_packet(edge, packet, segment_size, is_reply)
-            }
-            Event::PassedPacket { packet, received_at, hop } => {
-                if !self.receive_transit_message(edge, &packet, hop) {
-                    self.dispatch_packet(edge, &packet, received_at, Origin::Pool(hop));
-                }
+                self.deliver_packet(packet, segment_size, is_reply)
             }
             Event::HubStateChanged => self.maintain_liveness(edge),
-            Event::LookupRequested(request) => self.answer_lookup(edge, request),
-            Event::LookupResumed(key) => self.resume_lookup(edge, key),
-            Event::PacketUndelivered { quote } => {
-                let headers = nestgate_node::PacketHeaders::parse(&quote)?;
-                self.refuse_packet(&headers, &quote, raw::IcmpError::HostUnreachable);
-            }
+            Event::LookupResumed(key) => self.tcp.resume_connection(edge, key.tuple),
             Event::PolicyApplied { ref policy, .. } => {
                 self.tun.iter_mut().for_each(|tun| tun.set_policy(policy));
-                self.join_pool(edge, policy);
-                self.tcp.resume_openings(edge);
+                if let Some(connector) = downcast_connector(edge).filter(|_| self.tun.is_some()) {
+                    let ports = policy.get_source_ports(connector.get_policy_name());
+                    self.tcp.source_ports.set_device_ports(ports);
+                    self.report_source_ports(edge);
+                }
+                self.tcp.listeners.resume();
                 return Some(event);
             }
             event => return Some(event),
@@ -388,7 +415,7 @@ impl<G: Edge> Applications<G> for EdgeSockets {
 
     fn set_roster(&mut self, roster: Arc<Roster>) {
         self.tcp.streams.transits.roster = Some(roster.clone());
-        self.roster = Some(roster);
+        self.dispatcher.roster = Some(roster);
         self.assign_tcp_forwards();
     }
 
@@ -397,13 +424,13 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         if let Err(error) = self.open_forwards() {
             warn!("{error:#}; retrying in a second");
         }
+        self.dispatcher.handle_tick(edge, get_time());
         self.tcp.handle_tick(edge);
         self.maintain_transits(edge);
         self.maintain_liveness(edge);
         self.report_source_ports(edge);
         self.datagrams.handle_tick();
         self.udp_ports.remove_expired(get_time());
-        self.socket_lookup.iter_mut().for_each(SocketLookup::clear_cache);
         if let Some(tun) = &mut self.tun {
             edge.record_routed_drops(tun.count_new_drops());
             tun.restore_device();
@@ -412,7 +439,9 @@ impl<G: Edge> Applications<G> for EdgeSockets {
     }
 
     fn poll_timeout(&self) -> Timestamp {
-        if self.tun.as_ref().is_some_and(TunDevice::has_work) {
+        if self.tun.as_ref().is_some_and(TunDevice::has_work)
+            || !self.dispatcher.syns.answers.is_empty()
+        {
             return Timestamp::ZERO;
         }
         self.tcp.poll_timeout().min(self.datagrams.poll_timeout())
@@ -433,19 +462,6 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         downcast_connector(edge).into_iter().for_each(Connector::discard_pool_packets);
         for record in edge.iter_flow_records().collect::<Vec<_>>() {
             edge.reset_flow(get_time(), record.flow, ResetReason::Shutdown);
-        }
-    }
-}
-
-impl Ingress {
-    /// The tuple of a flow from the application at `remote` to the socket address `local`.
-    fn build_tuple(self, remote: SocketAddr, local: SocketAddr) -> FlowTuple {
-        match self {
-            Self::Transparent => FlowTuple { source: remote, destination: local },
-            Self::Forward { destination } => {
-                let source = SocketAddr::new(get_unspecified(destination.ip()), remote.port());
-                FlowTuple { source, destination }
-            }
         }
     }
 }

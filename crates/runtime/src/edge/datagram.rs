@@ -12,24 +12,23 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use etherparse::{Ipv6Header, UdpHeader};
 use mio::{Interest, Registry};
 use nestgate_flow::{DatagramFlow, DatagramTable, Route, reverse_tuple};
-use nestgate_node::{DatagramId, DatagramOutcome, Edge, FlowHandle, FlowRequest, Refusal};
+use nestgate_node::dispatch::{Delivery, Dispatcher, Ingress};
+use nestgate_node::{DatagramOutcome, Edge, FlowHandle};
 use nestgate_wire::packet::Priority;
-use nestgate_wire::{FlowTuple, MAX_REALTIME_AGE, SpareCapacity, Timestamp};
+use nestgate_wire::{FlowTuple, Timestamp};
 use rustix::thread::sched_getcpu;
 use slab::Slab;
 use socket2::{Socket, Type};
 use tracing::debug;
 
 pub(super) use self::handover::DatagramFlowState;
+use super::SocketOptions;
 use super::backlog_barrier::BacklogBarrier;
-use super::dispatch::Origin;
 use super::neighbor::Neighbors;
 use super::raw::{RawSockets, permit_fragmentation, set_error_reporting};
-use super::{Ingress, SocketOptions};
 use crate::clock::{WallClock, get_time};
 use crate::event_source::{Source, register_source};
 use crate::handover::{bind_beside_predecessor, inherit_or_open};
@@ -52,39 +51,12 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 const LINGER_TIME: Duration = Duration::from_secs(3);
 const MAX_LINGERING_SOCKETS: usize = 4096;
 
-/// A datagram for a local application.
-pub(super) struct Delivery {
-    pub(super) flow: FlowHandle,
-    pub(super) deadline: Timestamp,
-    pub(super) traffic_class: u8,
-    pub(super) payload: Bytes,
-    pub(super) datagram_id: DatagramId,
-}
-
-/// A datagram from a local application.
-pub(super) struct Arrival<'a> {
-    /// The addresses in its headers.
-    pub(super) tuple: FlowTuple,
-    pub(super) traffic_class: u8,
-    pub(super) payload: &'a [u8],
-}
-
-/// A datagram, as an IP packet, that waits for the dispatcher.
-pub(super) struct PendingDatagram {
-    pub(super) packet: Vec<u8>,
-    pub(super) received_at: Timestamp,
-    pub(super) origin: Origin,
-}
-
-/// All datagram flows of a worker.
+/// All UDP sockets of a worker.
 pub(super) struct Datagrams {
     options: SocketOptions,
     sockets: Slab<DatagramSocket>,
     /// Indexes of readable sockets, by `Priority as usize`; they can be stale.
     ready: [VecDeque<usize>; 2],
-    pub(super) table: DatagramTable,
-    /// The owner empties it after each call that reads or delivers.
-    pub(super) pending: VecDeque<PendingDatagram>,
     wall_clock: WallClock,
     /// The step count for which all sockets were last marked readable.
     step_count: u64,
@@ -118,8 +90,6 @@ impl Datagrams {
             options,
             sockets: Slab::new(),
             ready: Default::default(),
-            table: DatagramTable::default(),
-            pending: VecDeque::new(),
             step_count: wall_clock.get_step_count(),
             wall_clock,
             neighbors: Neighbors::open(registry, options.get_mark())?,
@@ -184,30 +154,16 @@ impl Datagrams {
         }
     }
 
-    /// Opens the flow of an intercepted datagram.
-    pub(super) fn open_transparent_flow(
-        &mut self,
-        edge: &mut impl Edge,
-        request: FlowRequest,
-        is_from_shop: bool,
-    ) -> Result<FlowHandle, Refusal> {
-        let flow = edge.open_flow(get_time(), request)?;
-        let route = if is_from_shop { Route::Transit } else { Route::Transparent };
-        self.table.insert_flow(flow, request.tuple, route);
-        Ok(flow)
-    }
-
-    /// Adds a flow that a shop opened to another shop.
-    pub(super) fn connect_to_shop(&mut self, flow: FlowHandle, tuple: FlowTuple) {
-        self.table.insert_flow(flow, reverse_tuple(tuple), Route::Transit);
-    }
-
     /// Closes a forward's socket. Returns its flows, which the caller resets.
-    pub(super) fn close_listener(&mut self, index: usize) -> Vec<FlowHandle> {
-        let flows = self.table.list_flows().into_iter();
+    pub(super) fn close_listener(
+        &mut self,
+        table: &mut DatagramTable,
+        index: usize,
+    ) -> Vec<FlowHandle> {
+        let flows = table.list_flows().into_iter();
         let affected = flows.filter(|(_, flow)| flow.route == Route::Forward(index as u32));
         let affected: Vec<_> = affected.map(|(handle, _)| handle).collect();
-        affected.iter().for_each(|flow| self.close(*flow));
+        affected.iter().for_each(|flow| self.close(table, *flow));
         self.sockets.remove(index);
         affected
     }
@@ -215,6 +171,7 @@ impl Datagrams {
     /// Adds a flow that the far gateway opened.
     pub(super) fn connect(
         &mut self,
+        table: &mut DatagramTable,
         registry: &Registry,
         flow: FlowHandle,
         tuple: FlowTuple,
@@ -222,7 +179,7 @@ impl Datagrams {
     ) -> io::Result<()> {
         let application = tuple.destination;
         if preserves_source {
-            self.table.insert_flow(flow, reverse_tuple(tuple), Route::Transparent);
+            table.insert_flow(flow, reverse_tuple(tuple), Route::Transparent);
             return Ok(());
         }
         let socket = create_socket(application.ip(), Type::DGRAM, None, self.options.get_mark())?;
@@ -231,16 +188,12 @@ impl Datagrams {
         socket.connect(&application.into())?;
         let gateway = to_ip_address(&socket.local_addr()?)?;
         let route = Route::Connected(self.insert_socket(registry, Arc::new(socket), None)? as u32);
-        self.table.insert_flow(
-            flow,
-            FlowTuple { source: application, destination: gateway },
-            route,
-        );
+        table.insert_flow(flow, FlowTuple { source: application, destination: gateway }, route);
         Ok(())
     }
 
-    pub(super) fn close(&mut self, handle: FlowHandle) {
-        if let Some(Route::Connected(index)) = self.table.remove_flow(handle).map(|it| it.route) {
+    pub(super) fn close(&mut self, table: &mut DatagramTable, handle: FlowHandle) {
+        if let Some(Route::Connected(index)) = table.remove_flow(handle).map(|it| it.route) {
             self.lingering.push_back((get_time() + LINGER_TIME, index as usize));
             if self.lingering.len() > MAX_LINGERING_SOCKETS {
                 self.close_lingering_socket(Timestamp::MAX);
@@ -256,12 +209,6 @@ impl Datagrams {
         }
     }
 
-    pub(super) fn handle_network_change(&mut self) {
-        if self.neighbors.handle_changes() {
-            self.table.clear_resolutions();
-        }
-    }
-
     pub(super) fn handle_clock_step(&mut self) {
         self.wall_clock.handle_step();
     }
@@ -270,7 +217,6 @@ impl Datagrams {
         // A handover, even one that has failed, leaves them disabled.
         self.enable_video_sockets(true);
         self.neighbors.remove_expired(get_time());
-        self.table.release_spare_capacity();
         while self.close_lingering_socket(get_time()) {}
     }
 
@@ -290,6 +236,7 @@ impl Datagrams {
     pub(super) fn serve(
         &mut self,
         edge: &mut impl Edge,
+        dispatcher: &mut Dispatcher,
         priority: Priority,
         raw: &RawSockets,
         batch: &mut ReceiveBatch,
@@ -301,7 +248,7 @@ impl Datagrams {
         }
         let start = get_time();
         while let Some(index) = self.ready[priority as usize].pop_front() {
-            self.read_socket(edge, raw, batch, index);
+            self.read_socket(edge, dispatcher, raw, batch, index);
             if get_time() - start >= ITERATION_BUDGET {
                 break;
             }
@@ -310,33 +257,36 @@ impl Datagrams {
             self.retry_at = start + RETRY_INTERVAL;
             let held = std::mem::take(&mut self.held);
             for delivery in &held {
-                self.table.get_flow(delivery.flow).into_iter().for_each(|flow| flow.held_count = 0);
+                dispatcher
+                    .datagrams
+                    .get_flow(delivery.flow)
+                    .into_iter()
+                    .for_each(|flow| flow.held_count = 0);
             }
-            held.into_iter().for_each(|delivery| self.deliver(edge, raw, delivery));
+            held.into_iter().for_each(|delivery| self.deliver(edge, dispatcher, raw, delivery));
         }
     }
 
     /// Writes a datagram to its application, unless it is too old.
-    pub(super) fn deliver(&mut self, edge: &mut impl Edge, raw: &RawSockets, delivery: Delivery) {
-        let Some(flow) = self.table.get_flow(delivery.flow) else {
-            return edge.confirm_datagram(get_time(), delivery.datagram_id, DatagramOutcome::Lost);
-        };
-        let is_transit = matches!(flow.route, Route::Transit);
-        // The kernel would keep the datagram for up to 3 s while it resolves the next hop.
-        let FlowTuple { source: application, destination: gateway } = flow.tuple;
+    pub(super) fn deliver(
+        &mut self,
+        edge: &mut impl Edge,
+        dispatcher: &mut Dispatcher,
+        raw: &RawSockets,
+        delivery: Delivery,
+    ) {
         let now = get_time();
-        if !is_transit && now >= flow.resolved_until {
+        let Some(flow) = dispatcher.accept_delivery(edge, now, &delivery) else { return };
+        // The kernel would keep the datagram for up to 3 s while it resolves the next hop.
+        if now >= flow.resolved_until {
+            let FlowTuple { source: application, destination: gateway } = flow.tuple;
             flow.resolved_until = self.neighbors.resolve_next_hop(now, gateway.ip(), application);
         }
-        let is_sendable = now < flow.resolved_until
-            && flow.held_count == 0
-            && self.barrier.admit_write(now, sched_getcpu());
         let deadline = delivery.deadline - WRITE_ALLOWANCE;
-        let outcome = if flow.is_superseded(delivery.deadline) {
-            DatagramOutcome::Expired
-        } else if is_transit {
-            DatagramOutcome::Delivered
-        } else if is_sendable {
+        let outcome = if now < flow.resolved_until
+            && flow.held_count == 0
+            && self.barrier.admit_write(now, sched_getcpu())
+        {
             write_datagram(&self.sockets, raw, flow, &delivery, deadline)
         } else if now >= deadline {
             DatagramOutcome::Expired
@@ -346,31 +296,7 @@ impl Datagrams {
         } else {
             DatagramOutcome::Lost
         };
-        let now = get_time();
-        if outcome == DatagramOutcome::Delivered {
-            self.table.record_delivery(now, delivery.flow);
-        }
-        if is_transit && outcome == DatagramOutcome::Delivered {
-            let Delivery { traffic_class, ref payload, deadline, .. } = delivery;
-            let tuple = FlowTuple { source: gateway, destination: application };
-            let (arrival, sent_at) =
-                (Arrival { tuple, traffic_class, payload }, deadline - MAX_REALTIME_AGE);
-            self.queue_for_dispatch(&arrival, now.min(sent_at), Origin::Proxied);
-        }
-        edge.confirm_datagram(now, delivery.datagram_id, outcome);
-    }
-
-    /// Tells the application that a datagram of `flow` was not delivered.
-    pub(super) fn report_loss(
-        &mut self,
-        raw: &RawSockets,
-        flow: FlowHandle,
-        length: usize,
-        payload_prefix: &[u8],
-    ) {
-        if let Some(DatagramFlow { tuple, .. }) = self.table.get_flow(flow) {
-            raw.report_datagram(tuple.source, tuple.destination, length, payload_prefix);
-        }
+        dispatcher.complete_delivery(edge, get_time(), &delivery, outcome);
     }
 
     /// Closes the oldest lingering socket if it is due at `now`, or queues it again if its application
@@ -476,6 +402,3 @@ fn write_datagram(
     }
     DatagramOutcome::Lost
 }
-
-#[cfg(test)]
-mod tests;

@@ -1,5 +1,6 @@
 //! Transfers the flows of one worker, with their sockets, to a new process.
 
+use nestgate_node::dispatch::SynTable;
 use nestgate_node::{Edge, EdgeState};
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +8,6 @@ use super::EdgeSockets;
 use super::datagram::DatagramFlowState;
 use super::port_shares::PortSpace;
 use super::stream::{ClosedTransit, StreamState, UrgentOffsets};
-use super::syn::SynTable;
 use crate::clock::get_time;
 use crate::handover::Channel;
 
@@ -32,7 +32,7 @@ impl EdgeSockets {
     ) -> anyhow::Result<()> {
         self.drain_tun_device(edge);
         if let Some(tun) = &mut self.tun {
-            self.tcp.answer_syns(&self.raw, tun);
+            self.tcp.answer_syns(&mut self.dispatcher.syns, &self.raw, tun);
             tun.flush_writes();
         }
         self.tcp.start_pending_connections(edge);
@@ -44,8 +44,8 @@ impl EdgeSockets {
             streams: self.tcp.streams.export_state(&mut sockets),
             urgent_offsets: self.tcp.streams.urgent_offsets.clone(),
             closed_transits: self.tcp.streams.transits.list_closed(),
-            syns: self.tcp.syns.clone(),
-            datagram_flows: self.datagrams.export_state(&mut sockets),
+            syns: self.dispatcher.syns.clone(),
+            datagram_flows: self.datagrams.export_state(&self.dispatcher.datagrams, &mut sockets),
         };
         channel.send_message(&state, &sockets)
     }
@@ -57,9 +57,9 @@ impl EdgeSockets {
     ) -> anyhow::Result<()> {
         let (mut state, sockets) = channel.receive_message::<WorkerState>()?;
         let mut sockets = sockets.into_iter();
-        state.edge.roster.clone_from(&self.roster);
+        state.edge.roster.clone_from(&self.dispatcher.roster);
         edge.import_state(get_time(), state.edge)?;
-        self.tcp.syns = state.syns;
+        self.dispatcher.syns = state.syns;
         for closed in state.closed_transits {
             self.tcp.streams.transits.record_closed(get_time(), closed);
         }
@@ -68,6 +68,11 @@ impl EdgeSockets {
         for flow in state.datagram_flows.iter().filter_map(DatagramFlowState::get_connected_flow) {
             self.udp_ports.add_flow(edge, flow, PortSpace::Udp);
         }
-        Ok(self.datagrams.import_state(&self.registry, state.datagram_flows, sockets)?)
+        Ok(self.datagrams.import_state(
+            &mut self.dispatcher.datagrams,
+            &self.registry,
+            state.datagram_flows,
+            sockets,
+        )?)
     }
 }

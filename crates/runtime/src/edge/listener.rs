@@ -6,15 +6,15 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use mio::{Interest, Registry};
+use nestgate_node::dispatch::{Handshake, Ingress, SynTable};
 use nestgate_node::{Edge, FlowHandle, FlowRequest, Refusal};
 use nestgate_wire::{ResetReason, Transport};
 use slab::Slab;
 use socket2::{Socket, Type};
 use tracing::{debug, warn};
 
+use super::SocketOptions;
 use super::stream::{Streams, configure_stream_socket, limit_window_scale};
-use super::syn::{Handshake, SynTable};
-use super::{Ingress, SocketOptions};
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
 use crate::handover::{bind_beside_predecessor, inherit_or_open, take_covered_listeners};
@@ -138,7 +138,7 @@ impl Listeners {
         for (_, listener) in &mut self.0 {
             for _ in 0..ACCEPT_BUDGET {
                 let Some((socket, request)) = listener.accept_connection() else { break };
-                let result = match syns.complete_handshake(request.tuple) {
+                let result = match syns.complete_handshake(get_time(), request.tuple) {
                     Handshake::Connected { flow, dscp, sequence_number } => {
                         _ = set_dscp(&socket, request.tuple.source.ip(), dscp);
                         Ok((flow, Some(sequence_number)))

@@ -7,13 +7,13 @@ use etherparse::{
     Icmpv4Header, Icmpv4Type, Icmpv6Header, Icmpv6Type, IpNumber, IpSlice, Ipv4Header, Ipv6Header,
     UdpHeader, icmpv4, icmpv6,
 };
+use nestgate_flow::{IcmpError, build_udp_packet, fragment_udp_packet};
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{FlowTuple, Timestamp};
 use socket2::{Protocol, SockFilter, Socket, Type};
 use tracing::{debug, warn};
 
 use super::SocketOptions;
-use super::udp_packet::{build_udp_packet, fragment_udp_packet};
 use crate::intercept::{PROXY_MARK, REPLY_MARK, VIDEO_RECORD_LENGTH, VOICE_RECORD_LENGTH};
 use crate::socket::{
     Datagram, create_socket, send_before, set_buffer_sizes, set_option, set_transparent,
@@ -25,18 +25,6 @@ const MAX_QUOTE_LENGTH: usize = 520;
 const KERNEL_BUFFER_SIZE: i32 = 1 << 20;
 /// The hop limit in a reconstructed header.
 const QUOTED_HOP_LIMIT: u8 = 64;
-
-/// Why a packet was not carried.
-#[derive(Clone, Copy)]
-pub(crate) enum IcmpError {
-    /// A soft error: sockets without `IP_RECVERR` ignore it, so phones do not hang up.
-    HostUnreachable,
-    NetworkUnreachable,
-    Prohibited,
-    TooBig {
-        mtu: u16,
-    },
-}
 
 /// Send-only sockets, indexed by `is_ipv6`; `None` without `CAP_NET_RAW` or that family.
 pub(crate) struct RawSockets {
@@ -126,8 +114,9 @@ impl RawSockets {
         deadline: Timestamp,
     ) -> io::Result<()> {
         let socket = self.fragments.as_ref().ok_or(io::ErrorKind::Unsupported)?;
-        let packet = build_udp_packet(tuple, traffic_class, payload);
-        let fragments = packet.and_then(|packet| fragment_udp_packet(&packet, mtu.into()));
+        let packet = build_udp_packet(tuple, traffic_class, 0, payload);
+        let fragments =
+            packet.and_then(|packet| fragment_udp_packet(&packet, mtu.into(), rand::random()));
         fragments.ok_or(io::ErrorKind::InvalidInput)?.iter().try_for_each(|fragment| {
             let datagram = Datagram {
                 source: Some(tuple.source.ip()),

@@ -1,9 +1,9 @@
 //! Asks the kernel whether a TCP connection ends on this host (sock_diag(7)).
 
-use std::collections::HashSet;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
+use nestgate_node::FlowPresence;
 use nestgate_wire::FlowTuple;
 use socket2::Socket;
 
@@ -20,43 +20,24 @@ const TIME_WAIT_TIMER: u8 = 3;
 const COOKIE_OFFSET: usize = 44;
 const ANY_COOKIE: [u8; 8] = [0xff; 8];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum ConnectionState {
-    Open,
-    TimeWait,
-}
-
 pub(super) struct SocketLookup {
     netlink: Socket,
-    /// The open connections found since the last [`clear_cache`](Self::clear_cache).
-    found: HashSet<FlowTuple>,
 }
 
 impl SocketLookup {
     pub(super) fn open() -> io::Result<Self> {
-        Ok(Self { netlink: create_netlink_socket(libc::NETLINK_SOCK_DIAG)?, found: HashSet::new() })
+        Ok(Self { netlink: create_netlink_socket(libc::NETLINK_SOCK_DIAG)? })
     }
 
-    /// The state of the connection that receives the packets with `tuple`.
-    pub(super) fn find_connection(&mut self, tuple: FlowTuple) -> Option<ConnectionState> {
-        let state = self.query_kernel(tuple).map(|(state, _)| state);
-        if state == Some(ConnectionState::Open) {
-            self.found.insert(tuple);
-        } else {
-            self.found.remove(&tuple);
-        }
-        state
-    }
-
-    /// Whether that connection was open when it was last looked for, and that was recent.
-    pub(super) fn was_open(&self, tuple: FlowTuple) -> bool {
-        self.found.contains(&tuple)
+    /// See [`Host::find_connection`](nestgate_node::dispatch::Host::find_connection).
+    pub(super) fn find_connection(&self, tuple: FlowTuple) -> FlowPresence {
+        self.query_kernel(tuple).map(|(state, _)| state).unwrap_or_default()
     }
 
     /// Removes that connection if it is in `TIME_WAIT`, and returns whether it did. The kernel needs
     /// `CONFIG_INET_DIAG_DESTROY`.
     pub(super) fn end_time_wait(&self, tuple: FlowTuple) -> bool {
-        let Some((ConnectionState::TimeWait, cookie)) = self.query_kernel(tuple) else {
+        let Some((FlowPresence::Closed, cookie)) = self.query_kernel(tuple) else {
             return false;
         };
         let (request, flags) = (build_request(tuple, cookie), libc::NLM_F_ACK as u16);
@@ -64,20 +45,16 @@ impl SocketLookup {
         self.query_kernel(tuple).is_none()
     }
 
-    pub(super) fn clear_cache(&mut self) {
-        self.found.clear();
-    }
-
     /// Also returns the socket's cookie.
-    fn query_kernel(&self, tuple: FlowTuple) -> Option<(ConnectionState, [u8; 8])> {
+    fn query_kernel(&self, tuple: FlowTuple) -> Option<(FlowPresence, [u8; 8])> {
         let (request, mut answer) = (build_request(tuple, ANY_COOKIE), [0; HEADER_LENGTH + 64]);
         exchange_message(&self.netlink, SOCK_DIAG_BY_FAMILY, 0, &request, &mut answer).ok()?;
         // `inet_diag_msg` starts with the family, the state and the timer.
         let message = &answer[HEADER_LENGTH..];
         let state = match (message[1], message[2]) {
             (TCP_LISTEN, _) => return None,
-            (_, TIME_WAIT_TIMER) => ConnectionState::TimeWait,
-            _ => ConnectionState::Open,
+            (_, TIME_WAIT_TIMER) => FlowPresence::Closed,
+            _ => FlowPresence::Open,
         };
         Some((state, *message[COOKIE_OFFSET..].first_chunk()?))
     }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry};
+use nestgate_flow::SynAck;
 use nestgate_node::{Edge, FlowHandle};
 use nestgate_wire::{Class, FlowEnd, FlowTuple, ResetReason, Timestamp};
 use rustc_hash::FxHashMap;
@@ -29,7 +30,6 @@ pub(super) use self::receive_buffer::limit_window_scale;
 pub(super) use self::transit::{ClosedTransit, TransitMessage};
 use self::transit::{Transit, TransitEnd, TransitTable};
 use super::route_failover::RouteFailover;
-use super::tcp_packet::SynAck;
 use crate::clock::get_time;
 use crate::event_source::{Source, register_source};
 use crate::moderator::{STREAM_BUDGET, WakeupModerator};

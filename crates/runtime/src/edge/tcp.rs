@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::io;
 
 use mio::Registry;
-use nestgate_node::{Edge, FlowHandle, LookupKey, LookupKind, PacketHeaders};
-use nestgate_policy::{PortRange, Protocol};
+use nestgate_node::dispatch::{SynAnswer, SynTable};
+use nestgate_node::{Edge, FlowHandle, LookupKey, LookupKind};
 use nestgate_wire::packet::Priority;
 use nestgate_wire::{FlowEnd, FlowTuple, ResetReason, Timestamp};
 use socket2::{Socket, Type};
@@ -16,8 +16,6 @@ use super::port_shares::{PortShares, PortSpace};
 use super::raw::RawSockets;
 use super::source_port::{PortSelection, SourcePorts};
 use super::stream::{Streams, classify_connect_error, configure_stream_socket};
-use super::syn::{Answer, SynTable};
-use super::tcp_packet::TcpPacket;
 use super::tun::TunDevice;
 use super::{SocketOptions, downcast_connector};
 use crate::clock::get_time;
@@ -29,7 +27,6 @@ use crate::socket::{create_socket, set_dscp};
 pub(super) struct TcpProxy {
     pub(super) listeners: Listeners,
     pub(super) streams: Streams,
-    pub(super) syns: SynTable,
     pub(super) source_ports: SourcePorts,
     /// Counts the connections from an address of this host.
     host_ports: PortShares,
@@ -37,7 +34,6 @@ pub(super) struct TcpProxy {
     /// an admitted flow, and a lookup ends within seconds.
     pending: HashMap<FlowTuple, PendingConnection>,
     options: SocketOptions,
-    routed_ports: Vec<PortRange>,
     table_probe: Option<TableProbe>,
 }
 
@@ -62,12 +58,10 @@ impl TcpProxy {
         Ok(Self {
             listeners: Listeners::default(),
             streams,
-            syns: SynTable::default(),
-            source_ports: SourcePorts::new(routed_ports.clone()),
+            source_ports: SourcePorts::new(routed_ports),
             host_ports: PortShares::new(),
             pending: HashMap::new(),
             options,
-            routed_ports,
             table_probe: intercept.map(|_| TableProbe::open()).transpose()?,
         })
     }
@@ -75,65 +69,44 @@ impl TcpProxy {
     pub(super) fn serve(
         &mut self,
         edge: &mut impl Edge,
+        syns: &mut SynTable,
         priority: Priority,
         moderator: &mut WakeupModerator,
     ) {
         match priority {
             Priority::Urgent => {
-                self.listeners.serve(edge, &mut self.streams, &mut self.syns);
+                self.listeners.serve(edge, &mut self.streams, syns);
                 self.streams.serve_urgent(edge, moderator);
             }
             Priority::Elastic => self.streams.serve_elastic(edge, moderator),
         }
     }
 
-    /// Whether a packet, or the one that an ICMP error quotes, belongs to a proxied connection.
-    pub(super) fn is_proxied(&self, PacketHeaders { protocol, tuple, .. }: &PacketHeaders) -> bool {
-        let is_routed = |range: &PortRange| {
-            range.contains(tuple.source.port()) || range.contains(tuple.destination.port())
-        };
-        *protocol == Protocol::TCP && !self.routed_ports.iter().any(is_routed)
-    }
-
-    /// Takes a packet of a proxied connection if it is a SYN, a SYN-ACK or an ICMP error.
-    pub(super) fn divert_packet(
-        &mut self,
-        edge: &mut impl Edge,
-        raw: &RawSockets,
-        packet: &[u8],
-    ) -> bool {
-        let Some((tuple, kind)) = TcpPacket::parse(packet) else { return false };
-        match kind {
-            TcpPacket::Syn(syn) => self.syns.hold(edge, tuple, syn, packet),
-            TcpPacket::SynAck(syn_ack) => {
-                self.streams.record_syn_ack(tuple, syn_ack);
-                raw.inject_packet(packet);
-            }
-            TcpPacket::IcmpError => raw.inject_packet(packet),
-        }
-        true
-    }
-
     /// Sends the queued answers to held SYNs.
-    pub(super) fn answer_syns(&mut self, raw: &RawSockets, tun: &mut TunDevice) {
-        for answer in self.syns.answers.drain(..) {
+    pub(super) fn answer_syns(
+        &mut self,
+        syns: &mut SynTable,
+        raw: &RawSockets,
+        tun: &mut TunDevice,
+    ) {
+        for answer in syns.answers.drain(..) {
             match answer {
                 // Without its TPROXY rule, IPv6 would answer with a reset. The sender repeats the SYN.
-                Answer::Accept { syn, .. }
+                SynAnswer::Accept { syn, .. }
                     if syn[0] >> 4 == 6
                         && self
                             .table_probe
                             .as_ref()
                             .is_some_and(TableProbe::is_main_table_absent) => {}
-                Answer::Accept { syn, dscp: 0 } => raw.inject_packet(&syn),
-                Answer::Accept { syn, dscp } => {
+                SynAnswer::Accept { syn, dscp: 0 } => raw.inject_packet(&syn),
+                SynAnswer::Accept { syn, dscp } => {
                     // The loopback device delivers the SYN within the call, unless RPS defers it.
                     self.listeners.set_dscp(dscp);
                     raw.inject_packet(&syn);
                     self.listeners.set_dscp(0);
                 }
-                Answer::Reset(reset) => tun.write_packet(reset.into(), 0),
-                Answer::Icmp { sender, syn, error } => raw.report_packet(sender, &syn, error),
+                SynAnswer::Reset(reset) => tun.write_packet(reset.into(), 0),
+                SynAnswer::Icmp { sender, syn, error } => raw.report_packet(sender, &syn, error),
             }
         }
     }
@@ -142,6 +115,7 @@ impl TcpProxy {
     pub(super) fn connect_stream(
         &mut self,
         edge: &mut impl Edge,
+        syns: &mut SynTable,
         flow: FlowHandle,
         tuple: FlowTuple,
         dscp: u8,
@@ -152,7 +126,7 @@ impl TcpProxy {
         }
         let keeps_source_port =
             preserves_source && self.source_ports.device_ports.contains(&tuple.source.port());
-        if !self.syns.resolve_simultaneous_open(edge, tuple, keeps_source_port) {
+        if !syns.resolve_simultaneous_open(edge, get_time(), tuple, keeps_source_port) {
             return edge.reset_flow(get_time(), flow, ResetReason::ConnectTimeout);
         }
         self.start_connection(
@@ -242,42 +216,25 @@ impl TcpProxy {
         }
     }
 
-    pub(super) fn close_flow(
-        &mut self,
-        edge: &mut impl Edge,
-        flow: FlowHandle,
-        end: Option<FlowEnd>,
-    ) {
+    pub(super) fn close_flow(&mut self, flow: FlowHandle, end: Option<FlowEnd>) {
         if end == Some(FlowEnd::Finished) && self.streams.blocks_port_after_close(flow) {
             self.host_ports.remove_flow_later(get_time(), flow);
         } else {
             self.host_ports.remove_flow(flow);
         }
         self.streams.close(flow, end);
-        if let Some(FlowEnd::Reset(reason)) = end {
-            self.syns.handle_reset(edge, flow, reason);
-        }
-    }
-
-    /// Opens the flows that have waited for the first policy or for a descriptor.
-    pub(super) fn resume_openings(&mut self, edge: &mut impl Edge) {
-        self.listeners.resume();
-        self.syns.resume_openings(edge);
     }
 
     pub(super) fn handle_tick(&mut self, edge: &mut impl Edge) {
-        self.syns.remove_expired(edge);
         self.streams.resume_keepalives(edge);
         self.host_ports.remove_expired(get_time());
         self.streams.transits.remove_expired(get_time());
         self.streams.failover.remove_expired(get_time());
-        self.resume_openings(edge);
+        self.listeners.resume();
     }
 
     pub(super) fn poll_timeout(&self) -> Timestamp {
-        let has_work = self.listeners.has_input()
-            || !self.syns.answers.is_empty()
-            || !self.streams.transits.outgoing.is_empty();
+        let has_work = self.listeners.has_input() || !self.streams.transits.outgoing.is_empty();
         if has_work { Timestamp::ZERO } else { self.streams.poll_timeout() }
     }
 }

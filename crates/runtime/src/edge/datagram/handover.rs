@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use mio::Registry;
-use nestgate_flow::{FlowHandle, Route};
+use nestgate_flow::{DatagramTable, FlowHandle, Route};
 use nestgate_wire::FlowTuple;
 use serde::{Deserialize, Serialize};
 
@@ -40,9 +40,10 @@ impl Datagrams {
     /// Appends the socket of each flow that has its own to `sockets`.
     pub(in crate::edge) fn export_state<'a>(
         &'a self,
+        table: &DatagramTable,
         sockets: &mut Vec<BorrowedFd<'a>>,
     ) -> Vec<DatagramFlowState> {
-        let states = self.table.list_flows().into_iter().map(|(handle, flow)| {
+        let states = table.list_flows().into_iter().map(|(handle, flow)| {
             let route = match flow.route {
                 Route::Transparent => RouteState::Raw,
                 Route::Transit => RouteState::Transit,
@@ -62,6 +63,7 @@ impl Datagrams {
 
     pub(in crate::edge) fn import_state(
         &mut self,
+        table: &mut DatagramTable,
         registry: &Registry,
         states: Vec<DatagramFlowState>,
         mut sockets: impl Iterator<Item = OwnedFd>,
@@ -90,11 +92,7 @@ impl Datagrams {
                     )
                 }
             };
-            self.table.insert_flow(
-                flow,
-                FlowTuple { source: application, destination: gateway },
-                route,
-            );
+            table.insert_flow(flow, FlowTuple { source: application, destination: gateway }, route);
         }
         Ok(())
     }

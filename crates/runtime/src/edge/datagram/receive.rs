@@ -1,16 +1,12 @@
 //! Reads the datagrams of local applications.
 
-use nestgate_flow::Route;
-use nestgate_node::{Edge, FlowRequest, Refusal};
-use nestgate_wire::packet::Priority;
-use nestgate_wire::{Class, FlowTuple, Timestamp, Transport};
+use nestgate_node::Edge;
+use nestgate_node::dispatch::{Arrival, ArrivalSocket, Dispatcher};
+use nestgate_wire::{FlowTuple, Timestamp};
 
-use super::{Arrival, Datagrams, PendingDatagram};
+use super::Datagrams;
 use crate::clock::get_time;
-use crate::edge::Ingress;
-use crate::edge::dispatch::Origin;
 use crate::edge::raw::RawSockets;
-use crate::edge::udp_packet::build_udp_packet;
 use crate::socket::{ReceiveBatch, to_ip_address};
 
 /// The most datagrams that an exiting worker reads from one socket. It exceeds a full buffer.
@@ -20,6 +16,7 @@ impl Datagrams {
     pub(super) fn read_socket(
         &mut self,
         edge: &mut impl Edge,
+        dispatcher: &mut Dispatcher,
         raw: &RawSockets,
         batch: &mut ReceiveBatch,
         index: usize,
@@ -30,7 +27,7 @@ impl Datagrams {
         // The error for a preserved source is routed to it, but this one has reached only the socket.
         if batch.is_refused
             && let Some(tuple) = get_connected_tuple(&socket.socket)
-            && let Some(flow) = self.table.find_flow(tuple)
+            && let Some(flow) = dispatcher.datagrams.find_flow(tuple)
         {
             edge.report_closed_port(get_time(), flow);
         }
@@ -41,24 +38,22 @@ impl Datagrams {
         } else {
             socket.step_count = step_count;
         }
-        let now = get_time();
+        let (now, ingress, priority) = (get_time(), socket.ingress, socket.priority);
         for (received, payload) in batch.iter_mut() {
-            self.sockets[index].read_at = now;
+            socket.read_at = now;
             let Some(destination) = received.local else { continue };
-            let arrival = Arrival {
-                tuple: FlowTuple { source: received.remote, destination },
-                traffic_class: received.traffic_class,
-                payload,
-            };
+            let tuple = FlowTuple { source: received.remote, destination };
             // A datagram that was queued across a clock step has an unknown age, so it expires.
             let stamp = received.wall_nanos.filter(|_| has_valid_stamps);
             let received_at = stamp
                 .map_or(Timestamp::ZERO, |stamp| self.wall_clock.convert_stamp(stamp).min(now));
-            if self.send_arrival(edge, raw, now, index, &arrival, received_at).is_err() {
-                let Arrival { tuple, payload, .. } = arrival;
-                raw.report_datagram(tuple.source, tuple.destination, payload.len(), payload);
-            } else {
-                crate::residence::record_arrival(stamp);
+            let arrival =
+                Arrival { tuple, traffic_class: received.traffic_class, received_at, payload };
+            let source = ArrivalSocket { index: index as u32, ingress, priority };
+            let move_flow = |priority| raw.record_realtime_flow(tuple, priority);
+            match dispatcher.handle_datagram(edge, now, source, &arrival, move_flow) {
+                Ok(()) => crate::residence::record_arrival(stamp),
+                Err(_) => raw.report_datagram(tuple.source, destination, payload.len(), payload),
             }
         }
         if self.sockets[index].is_closing && !self.sockets[index].is_queued {
@@ -81,67 +76,6 @@ impl Datagrams {
                 }
             }
         }
-    }
-
-    /// Takes a datagram from the socket at `index`.
-    fn send_arrival(
-        &mut self,
-        edge: &mut impl Edge,
-        raw: &RawSockets,
-        now: Timestamp,
-        index: usize,
-        arrival: &Arrival<'_>,
-        received_at: Timestamp,
-    ) -> Result<(), Refusal> {
-        let Arrival { tuple, traffic_class, payload, .. } = *arrival;
-        let ingress = self.sockets[index].ingress;
-        let flow = match (self.table.find_flow(tuple), ingress) {
-            (Some(flow), _) => flow,
-            (None, None) => return Err(Refusal::Denied),
-            (None, Some(Ingress::Transparent)) => {
-                self.queue_for_dispatch(arrival, received_at, Origin::Proxied);
-                return Ok(());
-            }
-            (None, Some(forward)) => {
-                let request = FlowRequest {
-                    transport: Transport::Udp,
-                    tuple: forward.build_tuple(tuple.source, tuple.destination),
-                    dscp: traffic_class >> 2,
-                };
-                let flow = edge.open_forwarded_flow(now, request, tuple.source.ip())?;
-                self.table.insert_flow(flow, tuple, Route::Forward(index as u32));
-                flow
-            }
-        };
-        let (priority, record) = (self.sockets[index].priority, self.table.get_flow(flow));
-        let record = record.ok_or(Refusal::NoPath)?;
-        // The rules do not know the class of a reply, or that a push has changed a class.
-        let is_check_due = record.record_arrival(received_at, priority).ok_or(Refusal::NoPath)?;
-        if is_check_due && matches!(ingress, Some(Ingress::Transparent)) {
-            let is_elastic = edge.get_flow_class(flow) >= Some(Class::Video);
-            let expected = if is_elastic { Priority::Elastic } else { Priority::Urgent };
-            if priority != expected {
-                raw.record_realtime_flow(tuple, expected);
-            }
-        }
-        let ordered_at = record.order_datagram(now, received_at, None, None);
-        match (edge.send_datagram(now, flow, ordered_at, traffic_class, payload), ingress) {
-            (Err(Refusal::NoPath), Some(Ingress::Transparent)) => {
-                self.queue_for_dispatch(arrival, received_at, Origin::Refused);
-                Ok(())
-            }
-            (result, _) => result,
-        }
-    }
-
-    pub(super) fn queue_for_dispatch(
-        &mut self,
-        arrival: &Arrival<'_>,
-        received_at: Timestamp,
-        origin: Origin,
-    ) {
-        let packet = build_udp_packet(arrival.tuple, arrival.traffic_class, arrival.payload);
-        self.pending.extend(packet.map(|packet| PendingDatagram { packet, received_at, origin }));
     }
 }
 

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::net::IpAddr;
 
-use nestgate_node::PacketHeaders;
+use crate::PacketHeaders;
 
 /// The most datagrams of a worker. Further ones replace the oldest.
 const MAX_DATAGRAM_COUNT: usize = 2048;
@@ -14,13 +14,13 @@ const QUOTE_LENGTH: usize = 40 + 8 + 8 + 64;
 /// The identification, the source and the destination.
 type DatagramKey = (u32, IpAddr, IpAddr);
 
-/// A datagram has no quote once it has drawn an error.
+/// The starts of recent datagrams. A datagram has no quote once it has drawn an error.
 #[derive(Default)]
-pub(super) struct FirstFragments(VecDeque<(DatagramKey, Option<Vec<u8>>)>);
+pub struct FirstFragments(VecDeque<(DatagramKey, Option<Vec<u8>>)>);
 
 impl FirstFragments {
     /// Keeps the start of `packet`, if it is the first fragment of a UDP datagram.
-    pub(super) fn record_packet(&mut self, headers: &PacketHeaders, packet: &[u8]) {
+    pub fn record_packet(&mut self, headers: &PacketHeaders, packet: &[u8]) {
         if let Some(key) = build_key(headers).filter(|_| headers.permits_icmp_error()) {
             self.0.truncate(MAX_DATAGRAM_COUNT - 1);
             self.0.push_front((key, Some(packet[..packet.len().min(QUOTE_LENGTH)].to_vec())));
@@ -28,7 +28,7 @@ impl FirstFragments {
     }
 
     /// Returns the start of the datagram of a fragment with `headers`, at most once.
-    pub(super) fn take_quote(&mut self, headers: &PacketHeaders) -> Option<Vec<u8>> {
+    pub fn take_quote(&mut self, headers: &PacketHeaders) -> Option<Vec<u8>> {
         let key = build_key(headers)?;
         self.0.iter_mut().find(|(other, _)| *other == key)?.1.take()
     }
@@ -44,14 +44,14 @@ mod tests {
     use nestgate_wire::FlowTuple;
 
     use super::*;
-    use crate::edge::udp_packet::{build_udp_packet, fragment_udp_packet};
+    use crate::{build_udp_packet, fragment_udp_packet};
 
     #[test]
     fn start_of_a_later_fragment_finds_the_first_once() {
         for addresses in [["10.0.0.1:1", "10.0.0.2:2"], ["[fd00::1]:1", "[fd00::2]:2"]] {
             let [source, destination] = addresses.map(|address| address.parse().unwrap());
-            let packet = build_udp_packet(FlowTuple { source, destination }, 0, &[7; 3000]);
-            let fragments = fragment_udp_packet(&packet.unwrap(), 1280).unwrap();
+            let packet = build_udp_packet(FlowTuple { source, destination }, 0, 1, &[7; 3000]);
+            let fragments = fragment_udp_packet(&packet.unwrap(), 1280, 1).unwrap();
             let mut table = FirstFragments::default();
             for fragment in &fragments {
                 table.record_packet(&PacketHeaders::parse(fragment).unwrap(), fragment);

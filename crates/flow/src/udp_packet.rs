@@ -7,8 +7,9 @@ use etherparse::{
     IpDscp, IpEcn, IpFragOffset, IpHeaders, IpNumber, Ipv4Header, Ipv6FragmentHeader, Ipv6Header,
     PacketBuilder, SlicedPacket, UdpSlice,
 };
-use nestgate_node::PacketHeaders;
 use nestgate_wire::FlowTuple;
+
+use crate::PacketHeaders;
 
 /// The hop limit in a reconstructed header.
 const HOP_LIMIT: u8 = 64;
@@ -16,23 +17,21 @@ const HOP_LIMIT: u8 = 64;
 const REASSEMBLY_WINDOW: u64 = 128;
 
 /// Joins the fragments of UDP datagrams.
-pub(super) struct Reassembler {
+pub struct Reassembler {
     /// Its timestamps are values of `fragment_count`.
     pool: IpDefragPool<u64, ()>,
     fragment_count: u64,
 }
 
-impl Reassembler {
-    pub(super) fn new() -> Self {
+impl Default for Reassembler {
+    fn default() -> Self {
         Self { pool: IpDefragPool::new(), fragment_count: 0 }
     }
+}
 
+impl Reassembler {
     /// Returns the packet that `fragment` completes.
-    pub(super) fn add_fragment(
-        &mut self,
-        headers: &PacketHeaders,
-        fragment: &[u8],
-    ) -> Option<Vec<u8>> {
+    pub fn add_fragment(&mut self, headers: &PacketHeaders, fragment: &[u8]) -> Option<Vec<u8>> {
         self.fragment_count += 1;
         if self.fragment_count.is_multiple_of(REASSEMBLY_WINDOW) {
             self.pool.retain(|count| self.fragment_count - count < REASSEMBLY_WINDOW);
@@ -43,7 +42,9 @@ impl Reassembler {
         let mut tuple = headers.tuple;
         tuple.source.set_port(udp.source_port());
         tuple.destination.set_port(udp.destination_port());
-        let mut packet = build_udp_packet(tuple, headers.traffic_class, udp.payload())?;
+        let identification = headers.get_identification()? as u16;
+        let mut packet =
+            build_udp_packet(tuple, headers.traffic_class, identification, udp.payload())?;
         // The sender's checksum stays, because nothing has verified it yet.
         let payload_offset = packet.len() - udp.payload().len();
         packet[payload_offset - 2..payload_offset].copy_from_slice(&udp.checksum().to_be_bytes());
@@ -51,10 +52,12 @@ impl Reassembler {
     }
 }
 
-/// Returns `None` if the families differ, or `payload` is too long for one IP packet.
-pub(super) fn build_udp_packet(
+/// Returns `None` if the families differ, or `payload` is too long for one IP packet. Only IPv4 uses
+/// `identification`.
+pub fn build_udp_packet(
     tuple: FlowTuple,
     traffic_class: u8,
+    identification: u16,
     payload: &[u8],
 ) -> Option<Vec<u8>> {
     let headers = match (tuple.source.ip(), tuple.destination.ip()) {
@@ -62,7 +65,7 @@ pub(super) fn build_udp_packet(
             let header = Ipv4Header {
                 dscp: IpDscp::try_new(traffic_class >> 2).ok()?,
                 ecn: IpEcn::try_new(traffic_class & 3).ok()?,
-                identification: rand::random(),
+                identification,
                 dont_fragment: false,
                 time_to_live: HOP_LIMIT,
                 source: source.octets(),
@@ -89,11 +92,11 @@ pub(super) fn build_udp_packet(
     Some(packet)
 }
 
-/// Splits a packet of [`build_udp_packet`] into fragments of at most `mtu` bytes.
-pub(super) fn fragment_udp_packet(packet: &[u8], mtu: usize) -> Option<Vec<Vec<u8>>> {
+/// Splits a packet of [`build_udp_packet`] into fragments of at most `mtu` bytes. Only IPv6 needs
+/// `identification`.
+pub fn fragment_udp_packet(packet: &[u8], mtu: usize, identification: u32) -> Option<Vec<Vec<u8>>> {
     let (mut headers, datagram) = IpHeaders::from_slice(packet).ok()?;
     let part_length = (mtu - Ipv6Header::LEN - Ipv6FragmentHeader::LEN) / 8 * 8;
-    let identification = rand::random();
     let parts = (0..).step_by(part_length).zip(datagram.payload.chunks(part_length));
     let fragments = parts.map(|(start, part): (usize, &[u8])| {
         let offset = IpFragOffset::try_new((start / 8) as u16).ok()?;
@@ -124,11 +127,11 @@ mod tests {
     use super::*;
 
     fn reassemble_packet(packet: &[u8]) -> Vec<u8> {
-        let mut reassembler = Reassembler::new();
+        let mut reassembler = Reassembler::default();
         let add_fragment = |fragment: Vec<u8>| {
             reassembler.add_fragment(&PacketHeaders::parse(&fragment).unwrap(), &fragment)
         };
-        fragment_udp_packet(packet, 1280).unwrap().into_iter().find_map(add_fragment).unwrap()
+        fragment_udp_packet(packet, 1280, 1).unwrap().into_iter().find_map(add_fragment).unwrap()
     }
 
     #[test]
@@ -136,7 +139,8 @@ mod tests {
         for addresses in [["10.0.0.1:1", "10.0.0.2:2"], ["[fd00::1]:1", "[fd00::2]:2"]] {
             let [source, destination] = addresses.map(|address| address.parse().unwrap());
             let payload = [7; 3000];
-            let intact = build_udp_packet(FlowTuple { source, destination }, 0, &payload).unwrap();
+            let intact =
+                build_udp_packet(FlowTuple { source, destination }, 0, 1, &payload).unwrap();
             let mut corrupt = intact.clone();
             corrupt[100] ^= 1;
             let is_datagram = |packet: &[u8]| {
