@@ -313,6 +313,32 @@ fn handshake_that_only_the_shop_completed_is_replaced_after_a_failover() {
     assert_eq!(pair.read_lengths[CONNECTOR], 100);
 }
 
+#[test]
+fn subflow_without_stream_credit_is_replaced() {
+    let mut pair = Pair::new();
+    // Each failover abandons a stream, and only the connector's answer allows more than four.
+    for counter in 0..5 {
+        pair.start_transfer(SHOP, Class::Payment, 100);
+        pair.run_for(1, |_, packet| packet.path == 1 || packet.class != Class::Payment);
+        pair.in_flight.retain(|_, packet| packet.0 == SHOP);
+        let attachment = Attachment { counter, hub: GatewayId(counter), graceful: false };
+        pair.sessions[SHOP].set_attachment(pair.now, attachment);
+    }
+    // One more packet arrives through the hub that the connector knows. Later, only a handshake
+    // gets an answer, through the hub that has relayed it.
+    let generation = Cell::new(None);
+    pair.start_transfer(CONNECTOR, Class::Payment, 100);
+    pair.run_for(50, |end, packet| {
+        let is_sent = (end, packet.path, packet.class) == (CONNECTOR, 0, Class::Payment);
+        generation.set(generation.get().or(packet.payload.last().copied().filter(|_| is_sent)));
+        !is_sent
+    });
+    pair.run_for(3000, |end, packet| {
+        packet.path == 1 || (end == CONNECTOR && packet.payload.last().copied() == generation.get())
+    });
+    assert_eq!(pair.read_lengths[CONNECTOR], 500);
+}
+
 /// Returns two ends on a satellite, of which the connector has just lost its subflows, and the shop
 /// has a payment to send.
 fn create_satellite_pair_without_subflows(standby: Option<GatewayId>) -> Pair {
