@@ -312,7 +312,10 @@ impl Connector {
                 Verdict::Wait
             }
         } else if own_claim.is_conclusive(key.kind) {
-            Verdict::Local
+            ownership.lookups.close_lookup(key);
+            return Ok(false);
+        } else if ownership.lookups.is_local(now, key) {
+            return Ok(false);
         } else {
             if let Some(sender) = packet.hop.sender.filter(|_| !was_held) {
                 ownership.record_sender(now, attempt, sender);
@@ -326,6 +329,10 @@ impl Connector {
         };
         let ownership = self.ownership.as_mut().ok_or(DropCause::NoRoute)?;
         match verdict {
+            Verdict::Local if key.kind == LookupKind::Datagram => {
+                ownership.lookups.keep_local(now, key);
+                Ok(false)
+            }
             Verdict::Local => {
                 ownership.lookups.close_lookup(key);
                 Ok(false)

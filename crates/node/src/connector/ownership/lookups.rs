@@ -22,6 +22,8 @@ const MAX_FLOW_BYTES: usize = 1 << 20;
 const PACKET_OVERHEAD: usize = 96;
 /// A lookup is forgotten after this time without a packet.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A datagram flow that stays at this connector causes one question in this time, in a pool of any size.
+const QUESTION_SPACING: Duration = Duration::from_millis(10);
 
 pub(super) struct HeldPacket {
     pub(super) bytes: Vec<u8>,
@@ -44,6 +46,8 @@ pub(super) struct Lookup {
     /// The start of a lookup that has no packet.
     pub(super) started_at: Option<Timestamp>,
     used_at: Timestamp,
+    /// See [`LookupTable::keep_local`].
+    local_until: Timestamp,
     /// For TCP segments: when the latest SYN with their addresses arrived.
     syn_at: Timestamp,
     packets: VecDeque<HeldPacket>,
@@ -117,6 +121,20 @@ impl LookupTable {
         {
             self.timers.remove(&(retry_at, key));
         }
+    }
+
+    /// Records that a datagram flow stays at this connector. While the flow has no path, each of its
+    /// packets would otherwise ask the whole pool again.
+    pub(super) fn keep_local(&mut self, now: Timestamp, key: LookupKey) {
+        self.resume_lookup(key);
+        if let Some(lookup) = self.lookups.get_mut(&key) {
+            let answer_count = std::mem::take(&mut lookup.answers).len();
+            lookup.local_until = now + QUESTION_SPACING * answer_count as u32;
+        }
+    }
+
+    pub(super) fn is_local(&self, now: Timestamp, key: LookupKey) -> bool {
+        self.lookups.get(&key).is_some_and(|lookup| now < lookup.local_until)
     }
 
     /// Queues a packet of an open lookup: first if it `was_held` before, and otherwise last.

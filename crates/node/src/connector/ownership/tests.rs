@@ -209,3 +209,21 @@ fn downloads_of_a_dead_connector_leave_room_for_handshakes() {
     assert_eq!(held_count, 139);
     assert!(hold_packet(&mut table, 1000, vec![0; 60], false));
 }
+
+#[test]
+fn local_datagram_flow_asks_a_larger_pool_less_often() {
+    for (connector_count, expected_millis) in [(1, 10), (59, 590)] {
+        let (mut table, start) = (LookupTable::default(), Timestamp::ZERO);
+        let key = LookupKey { kind: LookupKind::Datagram, ..build_key(1) };
+        table.open_lookup(start, key).unwrap();
+        for connector in (0..connector_count).map(GatewayId) {
+            table.handle_answer(
+                key,
+                Answer { connector, claim: Default::default(), queried_at: start },
+            );
+        }
+        table.keep_local(start, key);
+        let is_local = |millis| table.is_local(start + Duration::from_millis(millis), key);
+        assert_eq!([is_local(expected_millis - 1), is_local(expected_millis)], [true, false]);
+    }
+}
