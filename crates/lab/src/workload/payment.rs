@@ -54,6 +54,12 @@ struct Exchange {
 }
 
 impl Exchange {
+    /// Returns what precedes the first exchange. A persistent connection sends its stream header long
+    /// before a request, so the server answers it with one byte: a shop would count it as a failed payment.
+    fn create_opening(flow: &FlowPlan) -> Self {
+        Self { response_end: is_persistent(flow).into(), ..Self::default() }
+    }
+
     /// Returns the exchange with `index`, which follows `self`, of a connection with `header`.
     fn derive(&self, flow: &FlowPlan, header: &StreamHeader, index: usize) -> Self {
         let handshake = flow.traffic.handshake_bytes.as_deref().unwrap_or_default();
@@ -77,7 +83,7 @@ impl Exchange {
         }
     }
 
-    /// Returns the exchange after `self`, or the first if `self` is the default.
+    /// Returns the exchange after `self`, or the first if `self` is the opening.
     fn derive_next(&self, flow: &FlowPlan, header: &StreamHeader) -> Self {
         self.derive(flow, header, if self.request_end == 0 { 0 } else { self.index + 1 })
     }
@@ -170,7 +176,7 @@ impl PaymentClient {
     fn open_connection(&mut self, context: &mut Context<'_>) {
         self.connection = Connection::open(context, self.header);
         self.header.connection_number += 1;
-        self.exchange = Exchange::default();
+        self.exchange = Exchange::create_opening(&context.state.plan.flows[self.header.flow]);
     }
 
     fn run_connection(&mut self, context: &mut Context<'_>, flow: &FlowPlan) {
@@ -226,8 +232,10 @@ impl PaymentServer {
         let connection = &mut self.connection;
         let flow = &plan.flows[connection.flow];
         connection.read(context);
-        let exchange = (self.exchange)
-            .get_or_insert_with(|| Exchange::default().derive_next(flow, &connection.header));
+        let opening = Exchange::create_opening(flow);
+        connection.write(context, opening.response_end);
+        let exchange =
+            self.exchange.get_or_insert_with(|| opening.derive_next(flow, &connection.header));
         let mut timeout = Timestamp::MAX;
         while connection.get_read_bytes() >= exchange.request_end {
             let now = context.get_time();
