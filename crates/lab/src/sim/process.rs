@@ -169,7 +169,9 @@ impl Process {
                         packet.payload.len() + PACKET_OVERHEAD_BYTES;
                     self.cpu.add_work(Work::ReceivedPacket, 1);
                     let waiting = self.queues.iter().filter_map(|queue| queue.inputs.front());
-                    let complete_until = waiting.fold(time, |until, next| until.min(next.0));
+                    // The packets of a hold arrive at one instant, so a waiting one can have `time` too.
+                    let complete_until = waiting
+                        .fold(time, |until, next| until.min(next.0 - Duration::from_nanos(1)));
                     let (arrival, bytes) = (Arrival { time, complete_until }, &mut packet.payload);
                     gateway.handle_packet(
                         now,

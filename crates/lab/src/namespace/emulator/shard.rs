@@ -71,7 +71,7 @@ struct Pipeline {
     schedule: BinaryHeap<Reverse<(Timestamp, u64, usize)>>,
     next_sequence: u64,
     accuracy: HarnessRecord,
-    /// The delays of the datagrams from each machine.
+    /// The delays of the datagrams from each machine. This machine's entry has the shard's own delays.
     transit_holds: BTreeMap<usize, HoldRecorder>,
 }
 
@@ -184,6 +184,10 @@ impl Shard {
                 pipeline.pop_due(now)
             });
             let Some((time, mut transit)) = due else { break };
+            if let Some(transport) = &pipeline.transport {
+                let holds = pipeline.transit_holds.entry(transport.get_machine()).or_default();
+                holds.record_hold(time..now);
+            }
             if transit.stage != Stage::Delivery {
                 pipeline.pass_stage(time, transit);
                 continue;
