@@ -20,7 +20,6 @@ pub(crate) mod pacer;
 mod shallow_buffer;
 mod sharing;
 mod spike_filter;
-mod spike_floor;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -12,7 +12,6 @@ use super::loss::LossBound;
 use super::model::PathModel;
 use super::overload_bound::OverloadBound;
 use super::pacer::{SendLimits, SendSample};
-use super::spike_floor::SpikeFloor;
 use super::state::State;
 
 /// A smaller rise of the base RTT, in seconds, hides no queue that matters.
@@ -33,7 +32,6 @@ pub(crate) struct PathController {
     model: PathModel,
     hidden_queue: HiddenQueue,
     state: State,
-    spike_floor: SpikeFloor,
     /// Whether the uplink has no radio, whose delay spikes are real changes of its capacity.
     pub(crate) is_wired: bool,
     loss: LossBound,
@@ -54,7 +52,6 @@ impl Default for PathController {
             model: PathModel::new(law::INITIAL_RATE),
             hidden_queue: HiddenQueue::default(),
             state: State::Startup,
-            spike_floor: SpikeFloor::default(),
             is_wired: false,
             loss: LossBound::default(),
             overload: OverloadBound::default(),
@@ -109,6 +106,7 @@ impl PathController {
         if now >= self.burst_until {
             self.model.burst_rate = 0.0;
         }
+        self.model.is_wired = self.is_wired;
         self.model.was_rate_limited = self.overload.was_limited(now);
         let signal = self.hidden_queue.correct_signal(now, signal);
         self.model.update_delays(&signal, self.estimate, total_rate);
@@ -140,10 +138,7 @@ impl PathController {
             &self.probe_rtt_interval,
             has_congestion_loss,
         );
-        let estimate = law::compute_estimate(self.state, &self.model, self.estimate);
-        let interval = f64::from(signal.sample_interval);
-        let bounded = self.spike_floor.limit_estimate(&self.model, interval, estimate);
-        self.set_estimate(now, if self.is_wired { bounded } else { estimate });
+        self.set_estimate(now, law::compute_estimate(self.state, &self.model, self.estimate));
         if !self.probe_rtt_interval.contains(&now) {
             self.probe_rtt_interval =
                 law::plan_probe_rtt(now, self.state, &self.model, &signal, self.estimate);
@@ -227,9 +222,13 @@ impl PathController {
     }
 
     fn set_estimate(&mut self, now: Timestamp, estimate: f64) {
-        let has_queue = self.model.get_excess_delay() > 0.0 && !self.model.is_queue_empty;
+        let model = &self.model;
+        let has_queue =
+            model.get_excess_delay() > 0.0 && !model.is_queue_empty && !model.may_be_hold();
+        // One pause takes the delivery rate of a round to nothing.
+        let min_rate = if has_queue { 0.0 } else { model.long_term_rate };
         let overload_rate =
-            self.overload.get_max_estimate(now, self.model.delivery_rate, has_queue);
+            self.overload.get_max_estimate(now, model.delivery_rate.max(min_rate), has_queue);
         let is_congested = has_queue || estimate >= self.loss.get_max_rate();
         self.overload.update_ramp(now, estimate >= overload_rate, is_congested);
         let max_rate = self.loss.get_max_rate().min(overload_rate);

@@ -42,7 +42,7 @@ impl FeedbackDelay {
     }
 
     /// How much longer the newest packet of the latest report took than the oldest usually does.
-    pub(super) fn get_lateness(&self) -> f64 {
+    pub(super) fn get_excess_delay(&self) -> f64 {
         (self.report_delay - self.mean).max(0.0)
     }
 

@@ -70,7 +70,7 @@ const MIN_WINDOW: f64 = 2.0 * PACKET_SIZE;
 /// A path that loses more than this fraction of its packets also loses reports, too rarely for the
 /// feedback delay's bound. Each would stop the sender, so the window covers one more report.
 const REPORT_LOSS: f32 = 0.01;
-/// Beside real-time traffic, a late report removes this multiple of its lateness from the window.
+/// Beside real-time traffic, a late report removes this multiple of its excess delay from the window.
 /// The packets in flight are then in a queue, and the call needs it to drain before more leave.
 const LATE_REPORT_WEIGHT: f64 = 2.0;
 
@@ -126,6 +126,7 @@ pub(super) fn compute_estimate(state: State, model: &PathModel, estimate: f64) -
                 .max(estimate)
                 .max(unpaced_rate)
         }
+        State::Steady if model.may_be_hold() => estimate,
         // While a host is paused the link idles, and the burst after the pause queues at any rate.
         State::Steady
             if sample.follows_pause
@@ -192,8 +193,9 @@ pub(super) fn compute_window(model: &PathModel, signal: &PathSignal, rate: f64) 
     }
     let min_extra_time = SPIKE_WINDOW_INTERVALS * f64::from(signal.feedback_interval);
     let spike_time = (extra_time - min_extra_time) * model.get_spike_backoff();
-    let lateness = if model.carries_realtime { model.feedback_delay.get_lateness() } else { 0.0 };
-    let window_time = base_rtt + extra_time - spike_time - LATE_REPORT_WEIGHT * lateness;
+    let excess_delay =
+        if model.carries_realtime { model.feedback_delay.get_excess_delay() } else { 0.0 };
+    let window_time = base_rtt + extra_time - spike_time - LATE_REPORT_WEIGHT * excess_delay;
     (rate * window_time.max(base_rtt / 2.0)).max(MIN_WINDOW)
 }
 
@@ -265,7 +267,8 @@ fn compute_gain(state: State, model: &PathModel, estimate: f64) -> f64 {
             gain.max(initial_rate.max(routed_rate).min(line_rate) / estimate)
         }
         State::ProbeUp => {
-            let boost = 1.0 + SPIKE_STEP_BOOST * (model.spike_level - model.get_spike_backoff());
+            let boost =
+                1.0 + SPIKE_STEP_BOOST * (model.spike_level - model.get_realtime_spike_level());
             let first_step = boost * FIRST_STEP_FRACTION * model.target_delay / model.loop_delay;
             let step =
                 first_step * STEP_GROWTH.powf((model.empty_rounds - FIRST_STEP_ROUNDS).max(0.0));

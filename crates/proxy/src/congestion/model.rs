@@ -53,6 +53,10 @@ const LONG_TERM_RATE_ROUNDS: f64 = 64.0;
 /// A path that carries copies of voice backs off by this fraction, because its spikes matter only
 /// during those of the first path (`journal/redundancy.md`).
 const COPY_SPIKE_WEIGHT: f64 = 0.8;
+/// Held packets arrive at once, so a hold ends within this many reports. They count in full from this
+/// spike level, which one spike does not reach (`journal/fleet-tail.md`).
+const MAX_HOLD_REPORTS: f64 = 4.0;
+const HOLD_SPIKE_LEVEL: f64 = 0.15;
 
 /// What the latest report says about the rate.
 #[derive(Clone, Copy, Debug, Default)]
@@ -98,6 +102,8 @@ pub(super) struct PathModel {
     pub(super) was_rate_limited: bool,
     /// From 0 to 1 as delay spikes become frequent.
     pub(super) spike_level: f64,
+    /// Whether the capacity is constant, so that a spike is a host's hold of packets.
+    pub(super) is_wired: bool,
     /// Whether voice on this path is a copy of another path's.
     pub(super) carries_copies: bool,
     pub(super) sample: RateSample,
@@ -107,7 +113,8 @@ pub(super) struct PathModel {
     bottleneck_rate: f64,
     /// The evidence of spare capacity: the rounds with an empty queue while traffic waited.
     pub(super) empty_rounds: f64,
-    long_term_rate: f64,
+    /// The delivery rate, averaged over `LONG_TERM_RATE_ROUNDS`.
+    pub(super) long_term_rate: f64,
     /// `long_term_rate` before the present long queue appeared.
     pub(super) uncontended_rate: f64,
     pub(super) cross_traffic: CrossTrafficDetector,
@@ -118,6 +125,8 @@ pub(super) struct PathModel {
     spike_filter: DelaySpikeFilter,
     /// The packets reported since the queue was last under the threshold of an empty one.
     queued_packet_count: f64,
+    /// The consecutive reports whose queue was not empty.
+    queued_report_count: f64,
     previous_standing_delay: f64,
     previous_estimate: f64,
 }
@@ -142,8 +151,19 @@ impl PathModel {
             && self.queued_packet_count > FILTER_PACKETS
     }
 
-    /// How far elastic traffic gives way to real-time traffic, from 0 to 1.
+    /// Whether the queue is too new to tell from the holds that the path has recently had.
+    pub(super) fn may_be_hold(&self) -> bool {
+        let weight = (self.spike_level / HOLD_SPIKE_LEVEL).min(1.0);
+        self.is_wired && self.queued_report_count < weight * MAX_HOLD_REPORTS
+    }
+
+    /// How far elastic traffic gives way to real-time traffic, from 0 to 1. That shortens no hold.
     pub(super) fn get_spike_backoff(&self) -> f64 {
+        if self.is_wired { 0.0 } else { self.get_realtime_spike_level() }
+    }
+
+    /// The part of `spike_level` that delays real-time traffic.
+    pub(super) fn get_realtime_spike_level(&self) -> f64 {
         let weight = if self.carries_copies { COPY_SPIKE_WEIGHT } else { 1.0 };
         if self.carries_realtime { weight * self.spike_level } else { 0.0 }
     }
@@ -245,6 +265,8 @@ impl PathModel {
         self.previous_standing_delay = f64::from(signal.get_standing_delay());
 
         self.is_queue_empty = self.filter_empty_queue(signal) && !is_burst_queued;
+        self.queued_report_count =
+            if self.is_queue_empty { 0.0 } else { self.queued_report_count + 1.0 };
 
         // Yielding shortens only the sender's own queue. The first one is the overshoot of `Startup`.
         let is_own_queue = !self.cross_traffic.is_queue_shared()
