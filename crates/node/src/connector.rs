@@ -317,6 +317,7 @@ impl Gateway for Connector {
         self.hubs.legs.iter_mut().for_each(|(_, leg)| leg.dialer.handle_pause(now, duration));
         self.ownership.iter_mut().for_each(|it| it.pool.handle_pause(now, duration));
         self.sessions.peers.iter_mut().for_each(|(_, peer)| peer.session.handle_pause(duration));
+        self.worker_delay.record_pause(duration);
     }
 
     fn advance(&mut self, now: Timestamp) {

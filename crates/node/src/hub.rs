@@ -6,7 +6,7 @@ mod control;
 mod diagnostics;
 mod exit;
 mod impairment;
-mod lateness;
+mod leg_delay;
 mod leg_use;
 mod monitor;
 pub(crate) mod peers;
@@ -74,7 +74,7 @@ pub struct Hub {
     read_at: Timestamp,
     announcement_at: Timestamp,
     maintenance_at: Timestamp,
-    lateness_sample_at: Timestamp,
+    delay_sample_at: Timestamp,
     drain_started_at: Option<Timestamp>,
     /// During a drain: when a shop last had this hub as its active one.
     active_at: Option<Timestamp>,
@@ -137,7 +137,7 @@ struct LegState {
     limiter: LegLimiter,
     /// The connector's latest `Message::LegOverload`, and when it expires.
     downstream_overload: Option<(crate::message::Bottleneck, Timestamp)>,
-    lateness: lateness::Lateness,
+    delay: leg_delay::LegDelay,
     /// What shops have been told.
     state: ConnectorState,
     is_draining: bool,
@@ -168,7 +168,7 @@ impl Hub {
             read_at: now,
             announcement_at: Timestamp::MAX,
             maintenance_at: now,
-            lateness_sample_at: now,
+            delay_sample_at: now,
             drain_started_at: None,
             active_at: None,
             stalls: StallDetector::default(),
@@ -389,6 +389,7 @@ impl Gateway for Hub {
         self.shops.handle_pause(now, duration);
         self.connectors.table.handle_pause(now, duration);
         self.stalls.record_pause(now, duration);
+        self.worker_delay.record_pause(duration);
     }
 
     fn advance(&mut self, now: Timestamp) {
@@ -413,7 +414,7 @@ impl Gateway for Hub {
             self.run_maintenance(now);
         }
         self.update_rate_limits(now);
-        self.update_lateness(now);
+        self.update_leg_delays(now);
         for index in self.shops.handle_timeouts(now) {
             self.send_all_signals(now, index);
         }

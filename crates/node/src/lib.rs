@@ -27,6 +27,7 @@ mod settings;
 mod shares;
 mod shop;
 mod shop_event;
+mod stall_counter;
 mod status;
 mod uplink_log;
 mod uplinks;

@@ -206,7 +206,7 @@ pub(crate) struct Answer {
     pub(crate) is_draining: bool,
     /// Whether another process has recently used the shop's key.
     pub(crate) has_key_conflict: bool,
-    /// Whether the hub's process has recently been frozen several times.
+    /// Always `false`. A shop of 0.2.1 would leave the hub without comparing `stall_count`.
     pub(crate) is_stalling: bool,
     /// Whether the hub takes [`Message::Events`]. One that does not takes [`Message::Call`].
     pub(crate) accepts_events: bool,

@@ -6,6 +6,7 @@
 //! constants. Rates are bytes per second, and delays are seconds.
 
 mod onset_filter;
+mod pause_filter;
 mod policer;
 mod queue_filter;
 mod saturation_backoff;
@@ -18,6 +19,7 @@ use nestgate_tunnel::{Path, SATURATION_NOTICE_INTERVAL};
 use nestgate_wire::{Class, DropCause, PacketCounts, PathSignal, RateLimits, Timestamp};
 
 use self::onset_filter::OnsetFilter;
+use self::pause_filter::PauseFilter;
 use self::policer::PolicerDetector;
 use self::queue_filter::QueueFilter;
 use self::saturation_backoff::SaturationBackoff;
@@ -126,6 +128,8 @@ pub(crate) struct WorkerDelay {
     rate: f64,
     /// A worker with a lasting backlog is full at any rate, as on a host that withholds its CPU time.
     backlog: OnsetFilter,
+    /// The sum of the worker's pauses in this interval.
+    pause: Duration,
     /// The end of `SATURATION_HOLD`, and the earliest time of the next notice.
     saturated_until: Timestamp,
     next_notice_at: Timestamp,
@@ -138,6 +142,7 @@ pub(crate) struct WorkerSample {
     /// The standing wait times `WORKER_WEIGHT`.
     delay: Duration,
     rate: f64,
+    pause: Duration,
 }
 
 impl WorkerDelay {
@@ -165,6 +170,10 @@ impl WorkerDelay {
         self.byte_count += byte_count;
     }
 
+    pub(crate) fn record_pause(&mut self, duration: Duration) {
+        self.pause += duration;
+    }
+
     /// Ends the interval if it is over.
     pub(crate) fn poll_sample(&mut self, now: Timestamp) -> Option<WorkerSample> {
         let interval = self.input_wait.poll_interval(now)?.as_secs_f64();
@@ -174,7 +183,12 @@ impl WorkerDelay {
         let is_loaded =
             self.backlog.record_sample(now, has_backlog) || self.rate > MIN_WORKER_CAPACITY;
         let delay = if is_loaded { delay } else { Duration::ZERO };
-        Some(WorkerSample { interval, delay, rate: self.rate })
+        Some(WorkerSample {
+            interval,
+            delay,
+            rate: self.rate,
+            pause: std::mem::take(&mut self.pause),
+        })
     }
 }
 
@@ -186,6 +200,7 @@ pub(crate) struct LegLimiter {
     /// The far worker's latest [`Message::InputDelay`], and when it expires.
     peer_delay: Duration,
     peer_delay_expires_at: Timestamp,
+    has_peer_backlog: bool,
     /// The part of the delay that shedding did not remove.
     baseline_delay: f64,
     previous_delay: f64,
@@ -198,6 +213,7 @@ pub(crate) struct LegLimiter {
     /// The least queue delay that a packet of this interval found on the leg.
     min_path_delay: Option<f64>,
     queue_filter: QueueFilter,
+    pause_filter: PauseFilter,
     /// The packets in this interval's reports, and those of them that a full buffer has lost.
     reported_count: u32,
     overflow_count: u32,
@@ -251,7 +267,10 @@ impl LegLimiter {
         self.queue_filter.record_signal(signal);
         let PacketCounts { sent, lost } = signal.sample_packets;
         self.reported_count += u32::from(sent);
-        self.policer.record_packets(signal.sample_packets);
+        // A far worker with a backlog loses packets in its own socket.
+        if !self.has_peer_backlog {
+            self.policer.record_packets(signal.sample_packets);
+        }
         if self.policer.is_loss_congestion()
             || f64::from(signal.peak_queue_delay - signal.jitter) > MIN_OVERFLOW_DELAY
         {
@@ -287,7 +306,7 @@ impl LegLimiter {
         let fraction =
             if is_realtime { EXEMPT_REALTIME_SHARE_FRACTION } else { EXEMPT_SHARE_FRACTION };
         if !is_exempt
-            && delay > DROP_DELAY + self.baseline_delay
+            && delay > DROP_DELAY + self.baseline_delay + self.pause_filter.get_explained_delay()
             && !class.sender_rates.is_below_share(sender, fraction, class.limit)
         {
             class.dropped_byte_count += length;
@@ -344,13 +363,15 @@ impl LegLimiter {
                 "a policer drops the excess packets of a leg; limiting bulk and video"
             );
         }
-        self.end_interval(now, sample);
+        let silence = if path.is_up() { path.get_overdue_duration(now) } else { Duration::ZERO };
+        self.end_interval(now, WorkerSample { pause: sample.pause.max(silence), ..sample });
     }
 
     fn end_interval(&mut self, now: Timestamp, sample: WorkerSample) {
         let own_delay = sample.delay.as_secs_f64();
         let peer_delay =
             if now < self.peer_delay_expires_at { self.peer_delay.as_secs_f64() } else { 0.0 };
+        self.has_peer_backlog = peer_delay > IDLE_DELAY;
         // At low rates some intervals have no packet. They neither end a delay nor start a limit.
         let max_idle_delay = self.bulk.limit.map_or(self.baseline_delay, |_| f64::INFINITY);
         let idle_delay = self.queue_filter.get_queue_delay().min(max_idle_delay);
@@ -369,10 +390,19 @@ impl LegLimiter {
         let leg_weight = if self.bulk.limit.is_some() { LIMITED_LEG_WEIGHT } else { 1.0 };
         let leg_delay = leg_delay + (leg_weight - 1.0) * (leg_delay - self.baseline_delay).max(0.0);
         let delays = [own_delay, leg_delay, peer_delay];
+        let worker_delay = own_delay.max(peer_delay);
+        let excess_delay = worker_delay.max(leg_delay) - self.baseline_delay;
+        let has_backlog = excess_delay > IDLE_DELAY;
+        self.pause_filter.record_interval(sample.interval, sample.pause.as_secs_f64(), has_backlog);
+        // The limits neither fall nor rise while the backlog of a pause drains.
+        if has_backlog && excess_delay < self.pause_filter.get_explained_delay() {
+            self.video.end_interval(sample.interval);
+            self.bulk.end_interval(sample.interval);
+            return;
+        }
         for (mean, delay) in self.mean_delays.iter_mut().zip(delays) {
             *mean += (delay - *mean) / 32.0;
         }
-        let worker_delay = own_delay.max(peer_delay);
         self.update_limits(sample.interval, worker_delay.max(leg_delay));
         let is_recurring = self.saturation.is_recurring(now);
         let max_delay = if is_recurring { RECURRING_SATURATION_DELAY } else { SATURATION_DELAY };
@@ -749,6 +779,45 @@ mod tests {
         for (input_delay, leg_delay) in [(Duration::from_millis(50), 0.0), (Duration::ZERO, 0.05)] {
             assert!(!is_limited(1e5, input_delay, leg_delay));
             assert!(is_limited(CAPACITY, input_delay, leg_delay));
+        }
+    }
+
+    #[test]
+    fn backlog_of_a_pause_starts_a_limit_only_if_it_does_not_drain() {
+        // The wait starts at 500 ms, and falls by this much in each interval.
+        for (pause_ms, fall_ms, expected) in [(500, 10, false), (500, 0, true), (0, 10, true)] {
+            let (mut limiter, mut pause) = (LegLimiter::default(), Duration::from_millis(pause_ms));
+            let is_limited = (0..150).any(|index| {
+                let wait = Duration::from_millis(500_u32.saturating_sub(index * fall_ms).into());
+                let (delay, pause) = (wait.mul_f64(WORKER_WEIGHT), std::mem::take(&mut pause));
+                let sample = WorkerSample { interval: 0.02, delay, rate: CAPACITY, pause };
+                limiter.record_packet(0, Class::Bulk, 1_000_000);
+                limiter.end_interval(Timestamp::ZERO + UPDATE_INTERVAL * index, sample);
+                limiter.get_limits().is_some()
+            });
+            assert_eq!(is_limited, expected, "pause of {pause_ms} ms, fall of {fall_ms} ms");
+        }
+    }
+
+    #[test]
+    fn loss_at_a_far_worker_with_a_backlog_is_no_policer() {
+        for (peer_delay_micros, expected) in [(100_000, false), (0, true)] {
+            let mut limiter = LegLimiter::default();
+            let sample = WorkerSample {
+                interval: 0.02,
+                delay: Duration::ZERO,
+                rate: CAPACITY,
+                pause: Duration::ZERO,
+            };
+            for index in 0..100 {
+                let now = Timestamp::ZERO + UPDATE_INTERVAL * index;
+                let sample_packets = PacketCounts { sent: 1000, lost: 100 };
+                limiter.set_peer_delay(now, peer_delay_micros);
+                limiter.record_signal(&PathSignal { sample_packets, ..PathSignal::default() });
+                limiter.policer.end_interval(sample.interval, CAPACITY);
+                limiter.end_interval(now, sample);
+            }
+            assert_eq!(limiter.policer.is_policed(), expected);
         }
     }
 

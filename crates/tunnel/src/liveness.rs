@@ -2,6 +2,7 @@
 //!
 //! A path is suspect as soon as feedback is overdue, which starts copies. It fails, which moves
 //! traffic, only when the peer has answered on another path meanwhile, or after `MAX_COMMON_SILENCE`.
+//! A path with recent pauses may be silent for longer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -38,6 +39,11 @@ const MAX_COMMON_SILENCE: Duration = Duration::from_millis(450);
 /// Within this time of a pause of the peer, or of a hold of the path's packets, a silence is probably
 /// another one.
 const PAUSE_MEMORY: Duration = Duration::from_secs(600);
+/// The lengths of a host's pauses have a heavy tail, so the next may be this many times the longest
+/// so far (`journal/fleet-tail.md`).
+const PAUSE_FACTOR: u32 = 12;
+/// No pause explains a longer silence. Sessions copy calls and payments through the standby for 1 s.
+const MAX_PAUSE_SILENCE: Duration = Duration::from_millis(950);
 /// The interval between pings on a failed path grows to this; on a standby path, to its keepalive.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A passive end stops pinging a failed path after this long, until it receives a packet.
@@ -82,8 +88,9 @@ pub(crate) struct Liveness {
     overdue_at: Timestamp,
     /// See [`Liveness::follows_pause`].
     pause_effect_until: Timestamp,
-    /// When a silence last turned out to be a pause of the peer, or a hold of packets.
-    paused_at: Option<Timestamp>,
+    /// The longest silence within [`PAUSE_MEMORY`] that turned out to be a pause of the peer or a hold
+    /// of packets, and when one of at least half its length last ended.
+    longest_pause: Option<(Duration, Timestamp)>,
     /// See [`Liveness::record_peer_activity`].
     peer_active_at: Timestamp,
     /// Whether the hub is saturated. Pings are then at least [`THROTTLED_PING_INTERVAL`] apart.
@@ -106,7 +113,7 @@ impl Liveness {
             extra_count: 0,
             overdue_at: now,
             pause_effect_until: Timestamp::ZERO,
-            paused_at: None,
+            longest_pause: None,
             peer_active_at: Timestamp::MAX,
             is_throttled: false,
             has_deferred_ping: false,
@@ -156,7 +163,7 @@ impl Liveness {
     /// Whether the path has not failed yet, although its earlier pauses do not explain its silence.
     pub(crate) fn is_failure_likely(&self) -> bool {
         self.state == State::Silent
-            || (self.state == State::Unresponsive && self.paused_at.is_none())
+            || (self.state == State::Unresponsive && self.longest_pause.is_none())
     }
 
     pub(crate) fn get_overdue_duration(&self, now: Timestamp) -> Duration {
@@ -178,11 +185,17 @@ impl Liveness {
     }
 
     /// Takes the time for which the peer has held the feedback that arrives at `now`.
-    pub(crate) fn record_lateness(&mut self, now: Timestamp, lateness: Duration) {
-        if !lateness.is_zero() && lateness + MAX_FEEDBACK_DELAY >= self.get_overdue_duration(now) {
-            self.paused_at = Some(now);
-            self.start_pause_effect(now, lateness);
+    pub(crate) fn record_peer_pause(&mut self, now: Timestamp, duration: Duration) {
+        if !duration.is_zero() && duration + MAX_FEEDBACK_DELAY >= self.get_overdue_duration(now) {
+            self.update_longest_pause(now, duration);
+            self.start_pause_effect(now, duration);
         }
+    }
+
+    /// The longest pause that the recent ones make plausible.
+    pub(crate) fn get_max_pause(&self) -> Duration {
+        let longest = self.longest_pause.map_or(Duration::ZERO, |(duration, _)| duration);
+        (PAUSE_FACTOR * longest).clamp(MAX_NORMAL_PAUSE, MAX_PAUSE_SILENCE)
     }
 
     /// Takes the time at which the peer's newest feedback on any path would have arrived on this one.
@@ -244,13 +257,13 @@ impl Liveness {
         // The margin is RFC 9002's time threshold of 9/8, plus scheduling delay at both ends.
         let timeout =
             Duration::from_secs_f64(rtt * 1.125 + 2.0 * jitter + 0.003) + MAX_FEEDBACK_DELAY;
-        self.paused_at.take_if(|at| now - *at > PAUSE_MEMORY);
+        self.longest_pause.take_if(|(_, at)| now - *at > PAUSE_MEMORY);
         // After a loss, unlike after a hold, the packets that do arrive are on time.
         if self.is_suspect()
             && self.progress_at.is_some()
             && timeout > self.timeout + MAX_FEEDBACK_DELAY
         {
-            self.paused_at = Some(now);
+            self.update_longest_pause(now, timeout - self.timeout);
         }
         // It rises at once and falls slowly, so a link that stalls often gets a longer one.
         self.timeout = match self.progress_at {
@@ -300,8 +313,10 @@ impl Liveness {
                 let silence = MIN_SILENCE + self.extra_count * OVERDUE_PING_INTERVAL;
                 self.get_overdue_time(self.get_failure_count() - 1, silence)
             }
-            State::Unresponsive => self.get_failure_time(MAX_NORMAL_PAUSE),
-            State::Silent => self.get_failure_time(MAX_COMMON_SILENCE),
+            State::Unresponsive => self.get_failure_time(self.get_pause_allowance()),
+            State::Silent => {
+                self.get_failure_time(MAX_COMMON_SILENCE.max(self.get_pause_allowance()))
+            }
             State::Down => Timestamp::MAX,
         }
     }
@@ -339,6 +354,19 @@ impl Liveness {
         keepalive_at.min(self.get_overdue_time(0, Duration::ZERO).max(sent_at + interval))
     }
 
+    /// For how long feedback may be overdue before the path fails, unless another path answers.
+    fn get_pause_allowance(&self) -> Duration {
+        let max_allowance = MAX_PAUSE_SILENCE.saturating_sub(self.timeout);
+        self.get_max_pause().min(max_allowance).max(MAX_NORMAL_PAUSE)
+    }
+
+    fn update_longest_pause(&mut self, now: Timestamp, duration: Duration) {
+        let longest = self.longest_pause.map_or(duration, |(longest, _)| longest.max(duration));
+        if 2 * duration >= longest {
+            self.longest_pause = Some((longest, now));
+        }
+    }
+
     /// The packets that were held back leave as a burst, whose queue lasts up to as long again.
     fn start_pause_effect(&mut self, now: Timestamp, duration: Duration) {
         let until = now + self.timeout + duration.min(MAX_NORMAL_PAUSE);
@@ -348,7 +376,8 @@ impl Liveness {
     /// After a common silence, a faster path's feedback leaves the peer up to half a timeout earlier.
     /// Repeated holds let single answers pass on any path, so there the evidence must outlast one.
     fn get_failure_time(&self, allowance: Duration) -> Timestamp {
-        let margin = self.timeout / 2 + self.paused_at.map_or(Duration::ZERO, |_| MAX_NORMAL_PAUSE);
+        let margin =
+            self.timeout / 2 + self.longest_pause.map_or(Duration::ZERO, |_| MAX_NORMAL_PAUSE);
         (self.get_suspicion_time() + allowance).min(self.peer_active_at + margin)
     }
 
@@ -397,6 +426,18 @@ mod tests {
     }
 
     #[test]
+    fn recent_pause_of_the_peer_postpones_the_failure_to_at_most_a_second() {
+        for (pause_millis, age_seconds, expected_millis) in
+            [(5, 0, 155), (20, 0, 295), (500, 0, 950), (500, 601, 155)]
+        {
+            let (mut liveness, mut now) = (Liveness::new(Timestamp::ZERO), Timestamp::ZERO);
+            liveness.record_peer_pause(now, Duration::from_millis(pause_millis));
+            now += Duration::from_secs(age_seconds);
+            assert_eq!(measure_failure_millis(&mut liveness, &mut now), expected_millis);
+        }
+    }
+
+    #[test]
     fn path_fails_early_only_if_the_peer_answers_on_another() {
         let make_time = |millis| Timestamp::ZERO + Duration::from_millis(millis);
         // The peer's answers on other paths end at the first time.
@@ -422,9 +463,9 @@ mod tests {
             liveness.record_sent(Timestamp::ZERO, 1);
             liveness.check_deadline(now);
             liveness.record_progress(now, 1, rtt, 0.0);
-            assert_eq!(liveness.paused_at.is_some(), expects_pause);
+            assert_eq!(liveness.longest_pause.is_some(), expects_pause);
             liveness.record_progress(now + 2 * PAUSE_MEMORY, 2, 0.020, 0.0);
-            assert_eq!(liveness.paused_at, None);
+            assert_eq!(liveness.longest_pause, None);
         }
     }
 

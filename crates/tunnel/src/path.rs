@@ -181,6 +181,12 @@ impl Path {
         self.liveness.get_overdue_duration(now)
     }
 
+    /// The longest plausible pause: [`MAX_NORMAL_PAUSE`](crate::MAX_NORMAL_PAUSE), or more after
+    /// recent ones.
+    pub fn get_max_pause(&self) -> Duration {
+        self.liveness.get_max_pause()
+    }
+
     /// When feedback last acknowledged a new packet.
     pub fn get_progress_time(&self) -> Option<Timestamp> {
         self.liveness.get_progress_time()
@@ -519,7 +525,7 @@ impl Path {
             }
         }
         let rtt = self.estimator.get_rtt_bound().unwrap_or_default();
-        self.liveness.record_lateness(now, Duration::from_millis(feedback.late_millis.into()));
+        self.liveness.record_peer_pause(now, Duration::from_millis(feedback.late_millis.into()));
         self.liveness.record_progress(now, sequence, rtt, self.estimator.get_jitter_margin());
         self.mtu.handle_feedback(now, feedback.max_size.into(), self.liveness.get_timeout());
         self.update_check_time();
@@ -722,7 +728,8 @@ impl Path {
     }
 
     fn can_probe_mtu(&self) -> bool {
-        self.is_up()
+        // While no packet is answered, an unanswered probe says nothing about its size.
+        !self.is_suspect()
             && self.validation.is_none()
             && !self.address.is_tcp()
             // A saturated hub drops probes of any size, and fragments would add to its load.

@@ -7,7 +7,7 @@ use nestgate_wire::{DRIFT_DIVISOR, Timestamp};
 use crate::receiver::MAX_FEEDBACK_DELAY;
 
 /// The longest pause of a healthy host. A silence is no failure until it has exceeded its timeout by
-/// this much.
+/// this much, or by more on a path with recent pauses.
 pub const MAX_NORMAL_PAUSE: Duration = Duration::from_millis(100);
 /// The difference of two timestamps wraps after 35 minutes.
 const MAX_REFERENCE_AGE: Duration = Duration::from_secs(30 * 60);

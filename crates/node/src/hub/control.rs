@@ -134,7 +134,7 @@ impl Hub {
                 worker_count: leg.tunnel.get_handshake_parameters().1.worker_count,
                 address: leg.tunnel.get_path(0).filter(|path| path.is_up())?.get_address().remote,
             };
-            Some((member, leg.state.lateness.is_mostly_late()))
+            Some((member, leg.state.delay.is_mostly_late()))
         });
         for part in members.collect::<Vec<_>>().chunks(MAX_POOL_MEMBERS) {
             let leg = self.connectors.table.schedule_peer(index);
@@ -384,7 +384,7 @@ impl Hub {
                 id,
                 state: if is_suspect { ConnectorState::Silent } else { leg.state.state },
                 run_id: leg.tunnel.get_handshake_parameters().1.run_id as u32,
-                bottleneck: if leg.state.lateness.is_slow {
+                bottleneck: if leg.state.delay.is_slow {
                     Some(Bottleneck::Connector)
                 } else {
                     let downstream = leg.state.downstream_overload.filter(|it| now < it.1);
@@ -412,9 +412,9 @@ impl Hub {
             has_connectors: legs.iter().any(|(_, leg)| leg.state.state.is_reachable()),
             is_draining: self.drain_started_at.is_some(),
             has_key_conflict: shop.key_conflict_at.is_some(),
-            is_stalling: self.stalls.is_stalling(),
+            is_stalling: false,
             accepts_events: true,
-            stall_count: self.stalls.get_count(),
+            stall_count: self.stalls.get_count(now),
             is_unverified: self.connectors.has_unverified_leg(shop.key, state),
             inventory_version: self.policy.roster.as_ref().map(|it| it.version).unwrap_or_default(),
         }

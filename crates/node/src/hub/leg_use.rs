@@ -42,7 +42,7 @@ impl ConnectorTable {
         let leg = &mut self.table.peers[index];
         if let Some(path) = leg.tunnel.get_path_mut(0) {
             // One late ping must not stand for seconds.
-            let is_late = path.is_up() && super::lateness::is_path_late(path);
+            let is_late = path.is_up() && super::leg_delay::is_path_late(path);
             set_keepalive(path, leg.state.unused_keepalive.filter(|_| !is_late));
             self.table.work_queue.set_timer(index, path.poll_timeout());
         }

@@ -8,14 +8,11 @@ use nestgate_wire::{Class, Timestamp};
 
 use super::Hub;
 use crate::message::MIN_STALL_COUNT;
+use crate::stall_counter::StallCounter;
 
-/// The event loop measures a pause as the lateness of a timer, so a hub has one at this interval.
+/// The event loop measures a pause as the delay of a timer, so a hub has one at this interval.
 const TIMER_INTERVAL: Duration = Duration::from_millis(10);
-/// A shorter pause leaves a call within its 30 ms.
-const MIN_STALL: Duration = Duration::from_millis(30);
-/// The time constant with which the count decays. It thus settles at five times the stalls per second.
-const DECAY_TIME: Duration = Duration::from_secs(5);
-/// From this count, over two stalls a second, the hub calls itself stalling until the count is 0.
+/// From this count, over two stalls a second, the hub warns, and again only after a count of 0.
 const STALLING_COUNT: u8 = 12;
 /// After a pause, the hub relays no video, bulk or real-time packet that has waited longer than this.
 /// Its shop has probably moved, and the unpaced burst would delay the calls on the same uplink.
@@ -28,7 +25,7 @@ impl Hub {
         let level = self.stalls.update_level(now);
         if level != previous {
             if level == StallLevel::Stalling {
-                tracing::warn!("the process is repeatedly frozen; shops will use other hubs");
+                tracing::warn!("the process is repeatedly frozen; shops will use a steadier hub");
             }
             self.schedule_announcements(now, |_, _| true);
         }
@@ -41,36 +38,31 @@ enum StallLevel {
     Quiet,
     /// Shops compare the count with that of their other hubs.
     Pausing,
-    /// Shops leave without a comparison.
+    /// The hub has logged a warning.
     Stalling,
 }
 
 #[derive(Default)]
 pub(super) struct StallDetector {
-    /// The number of stalls, decayed until `decayed_at`.
-    count: f32,
-    decayed_at: Timestamp,
+    counter: StallCounter,
+    updated_at: Timestamp,
     level: StallLevel,
     /// The end of the latest long pause, less `MAX_PAUSED_WAIT`.
     stale_before: Timestamp,
 }
 
 impl StallDetector {
-    pub(super) fn is_stalling(&self) -> bool {
-        self.level == StallLevel::Stalling
-    }
-
-    pub(super) fn get_count(&self) -> u8 {
-        self.count.round() as u8
+    pub(super) fn get_count(&self, now: Timestamp) -> u8 {
+        self.counter.get_count(now)
     }
 
     pub(super) fn poll_timeout(&self) -> Timestamp {
-        self.decayed_at + TIMER_INTERVAL
+        self.updated_at + TIMER_INTERVAL
     }
 
     pub(super) fn record_pause(&mut self, now: Timestamp, duration: Duration) {
-        self.decay_count(now);
-        self.count += f32::from(duration >= MIN_STALL);
+        self.counter.record_pause(now, duration);
+        self.updated_at = Timestamp::ZERO;
         if duration > MAX_PAUSED_WAIT {
             self.stale_before = now - MAX_PAUSED_WAIT;
         }
@@ -82,16 +74,12 @@ impl StallDetector {
             && (relay.realtime || matches!(relay.class, Class::Video | Class::Bulk))
     }
 
-    fn decay_count(&mut self, now: Timestamp) {
-        let elapsed = now - std::mem::replace(&mut self.decayed_at, now);
-        self.count *= (-elapsed.div_duration_f32(DECAY_TIME)).exp();
-    }
-
     fn update_level(&mut self, now: Timestamp) -> StallLevel {
-        if now >= self.poll_timeout() {
-            self.decay_count(now);
+        if now < self.poll_timeout() {
+            return self.level;
         }
-        self.level = match self.get_count() {
+        self.updated_at = now;
+        self.level = match self.get_count(now) {
             0 => StallLevel::Quiet,
             STALLING_COUNT.. => StallLevel::Stalling,
             MIN_STALL_COUNT.. => self.level.max(StallLevel::Pausing),

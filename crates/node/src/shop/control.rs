@@ -208,7 +208,9 @@ impl Shop {
             let [old, new] = [known, &answer].map(|it| it.connectors.iter().map(get_state));
             known.query_number == answer.query_number && !old.eq(new)
         });
-        if !answer.is_unverified {
+        if answer.is_unverified {
+            link.needs_query = true;
+        } else {
             link.answered_at = now;
         }
         link.answer = Some(answer);

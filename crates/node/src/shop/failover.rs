@@ -60,6 +60,8 @@ pub(super) struct Failover {
     connectors: Option<Comparison>,
     /// The hub of a voluntary move, and its time.
     planned: Option<(GatewayId, Timestamp)>,
+    /// When that hub was last the best.
+    planned_confirmed_at: Timestamp,
     /// While the active hub is full: the earlier value of `planned`, which applies again afterwards.
     planned_before_overload: Option<Option<(GatewayId, Timestamp)>>,
     /// See [`Self::postpone_moves`].
@@ -412,17 +414,28 @@ impl Failover {
             is_eligible(link) && (must_leave || has_all_uplinks(link))
         });
         // From a hub that lacks an uplink, the shop would move again.
-        let Some(best) = best.map(|best| {
+        let target = best.map(|best| {
             let rank = links[best].compute_rank(connectors);
             let is_better = |link: &HubLink| {
                 is_eligible(link) && link.compute_rank(connectors) == rank && has_all_uplinks(link)
             };
-            find_best(candidates, active, connectors, is_better).unwrap_or(best)
-        }) else {
+            links[find_best(candidates, active, connectors, is_better).unwrap_or(best)].dialer.hub
+        });
+        // A pause of the target or of its leg must not restart a long delay.
+        let grace_ends_at = self.planned_confirmed_at + MOVE_DELAY.start;
+        if let Some((hub, at)) = &mut self.planned
+            && target != Some(*hub)
+            && worst_state == HubState::Up
+            && now < grace_ends_at
+        {
+            *at = grace_ends_at.max(*at);
+            return None;
+        }
+        let Some(target) = target else {
             self.planned = None;
             return None;
         };
-        let target = links[best].dialer.hub;
+        self.planned_confirmed_at = now;
         self.planned.take_if(|&mut (hub, at)| hub != target || at > now + delays.end);
         let (_, at) = self.planned.get_or_insert_with(|| (target, now + rng.random_range(delays)));
         if worst_state == HubState::Up {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use nestgate_proxy::HubProbe;
-use nestgate_tunnel::Path;
+use nestgate_tunnel::{MAX_NORMAL_PAUSE, Path};
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{Attachment, Class, GatewayId, MAX_PATHS, Timestamp};
 use rand::RngExt;
@@ -434,10 +434,15 @@ impl Shop {
             self.get_active_hub() == Some(tested) && self.has_hub_queue(now, path, reference);
         let signal = session.get_signal(path);
         let is_uplink_full = !has_hub_queue && compute_queue_delay(signal) >= MAX_QUEUE_DELAY;
-        let recovered_at = self.hubs.find_link(tested)?.get_change_time();
-        let is_starting = signal.is_reliable && now < recovered_at + TCP_START_TIME;
+        let link = self.hubs.find_link(tested)?;
+        let is_starting = signal.is_reliable && now < link.get_change_time() + TCP_START_TIME;
+        let max_pause = link.dialer.get_path(path)?.get_max_pause();
         (!is_uplink_full && !is_starting).then(|| {
-            let test = PairedProbe::new(tested, reference, (now.as_micros() / 1000) as u32);
+            let mut test = PairedProbe::new(tested, reference, (now.as_micros() / 1000) as u32);
+            // A standing queue shows only as late echoes.
+            if !has_hub_queue {
+                test.pause_margin = max_pause - MAX_NORMAL_PAUSE;
+            }
             RunningTest { test, connector, path }
         })
     }

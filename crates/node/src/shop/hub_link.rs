@@ -11,16 +11,14 @@ use nestgate_wire::{GatewayId, Impairment, MAX_PATHS, Role, Timestamp};
 use rand::rngs::StdRng;
 
 use super::hub_routes::RouteComparison;
+use super::hub_stalls::StallComparison;
 use super::rtt_sampler::RttSampler;
 use crate::dialer::Dialer;
 use crate::health::{LossCounts, RecentCounts};
-use crate::message::{Answer, ConnectorReport, MAX_WATCHED_CONNECTORS, MIN_STALL_COUNT};
+use crate::message::{Answer, ConnectorReport, MAX_WATCHED_CONNECTORS};
 use crate::select_worker;
 use crate::shares::PathShares;
 
-/// A hub is impaired if it reports this many times the stalls of another, until half of that remains.
-/// Hubs that pause at random and at equal rates rarely differ so much.
-const STALL_RATIO: u8 = 4;
 /// The reports of two hubs on a connector that starts or stops agree within this time.
 const REPORT_SKEW: Duration = Duration::from_millis(900);
 /// A report in a message of its own serves this many later answers too, whose own may be lost.
@@ -72,6 +70,7 @@ pub(super) struct HubLink {
     /// Identifies the hub's worker and its run.
     pub(super) remote_run_id: Option<u64>,
     pub(super) dialled_at: Timestamp,
+    /// When the latest answer arrived whose reports the hub had verified.
     pub(super) answered_at: Timestamp,
     pub(super) query_count: u32,
     pub(super) queried_at: Timestamp,
@@ -86,6 +85,7 @@ pub(super) struct HubLink {
     pub(super) rtt_sampler: RttSampler,
     pub(super) load: LoadHistory,
     pub(super) routes: RouteComparison,
+    pub(super) stalls: StallComparison,
     /// When the pool last had a use for this link.
     pub(super) needed_at: Timestamp,
     /// If this is a secondary hub: the latest counter of its sessions' attachments, and their shares.
@@ -99,9 +99,6 @@ pub(super) struct HubLink {
     working_paths: [Option<bool>; MAX_PATHS],
     /// For each uplink, the packets to the hub and those from it.
     recent_packets: [[RecentCounts; 2]; MAX_PATHS],
-    /// Since when the hub reports enough stalls for a comparison, and the result of that.
-    stalling_since: Option<Timestamp>,
-    stalls_more: bool,
     /// Since when another hub reaches a connector that this one does not.
     lacks_connector_since: Option<Timestamp>,
 }
@@ -122,7 +119,7 @@ impl HubLink {
             remote_tunnel_id: 0,
             remote_run_id: None,
             dialled_at: now,
-            answered_at: now,
+            answered_at: Timestamp::ZERO,
             query_count: 0,
             queried_at: now,
             needs_query: true,
@@ -137,8 +134,7 @@ impl HubLink {
             load: LoadHistory::default(),
             routes: RouteComparison::default(),
             state: HubState::Connecting,
-            stalling_since: None,
-            stalls_more: false,
+            stalls: StallComparison::default(),
             lacks_connector_since: None,
             needed_at: now,
             secondary_counter: None,
@@ -153,8 +149,7 @@ impl HubLink {
 
     /// Why the hub is used only while no other one works.
     pub(super) fn get_impairment(&self) -> Option<Impairment> {
-        let is_stalling = self.stalls_more || self.answer.as_ref().is_some_and(|it| it.is_stalling);
-        is_stalling
+        (self.stalls.stalls_more)
             .then_some(Impairment::HubStalls)
             .or(self.impairment_record.map(|record| record.impairment))
     }
@@ -278,10 +273,6 @@ impl HubLink {
         self.answer.as_ref().is_some_and(|answer| answer.can_reach(connector))
     }
 
-    fn get_stall_count(&self) -> u8 {
-        self.answer.as_ref().map_or(0, |answer| answer.stall_count)
-    }
-
     /// Asks again when a path recovers, because the hub may have announced a change on that one.
     fn query_after_outage(&mut self, now: Timestamp) {
         for (index, was_up) in self.working_paths.iter_mut().enumerate() {
@@ -333,7 +324,6 @@ impl HubLink {
 /// Derives the state of every hub. No other function changes one.
 pub(super) fn update_states(now: Timestamp, links: &mut [HubLink]) {
     for index in 0..links.len() {
-        compare_stalls(now, links, index);
         compare_reach(now, links, index);
         links[index].update_state(now);
     }
@@ -346,22 +336,4 @@ fn compare_reach(now: Timestamp, links: &mut [HubLink], index: usize) {
         && reports.any(|report| report.state.is_reachable() && !links[index].can_reach(report.id));
     let since = &mut links[index].lacks_connector_since;
     *since = is_lacking.then(|| since.unwrap_or(now));
-}
-
-/// Decides whether the hub at `index` pauses so much more than another that calls gain by a move. The
-/// other's answer must be the newer one, because hubs with a common cause begin to pause together.
-fn compare_stalls(now: Timestamp, links: &mut [HubLink], index: usize) {
-    let link = &mut links[index];
-    let count = link.get_stall_count();
-    let (min_count, ratio) =
-        if link.stalls_more { (1, STALL_RATIO / 2) } else { (MIN_STALL_COUNT, STALL_RATIO) };
-    let previous = link.stalling_since;
-    link.stalling_since = (count >= min_count).then(|| previous.unwrap_or(now));
-    let since = link.stalling_since.unwrap_or(Timestamp::MAX);
-    if previous.is_none() && count >= min_count {
-        links.iter_mut().for_each(|link| link.needs_query = true);
-    }
-    links[index].stalls_more = links.iter().any(|other| {
-        other.is_healthy() && other.answered_at > since && other.get_stall_count() <= count / ratio
-    });
 }

@@ -75,6 +75,8 @@ pub(super) struct PairedProbe {
     loss_run: Option<LossRun>,
     /// Whether another shop has just found the tested hub impaired.
     pub(super) is_confirming: bool,
+    /// How much longer an echo may take because the tested hub has recently paused.
+    pub(super) pause_margin: Duration,
 }
 
 /// The latest consecutive losses of small probes through the tested hub.
@@ -122,6 +124,7 @@ impl PairedProbe {
             large: Counts::default(),
             loss_run: None,
             is_confirming: false,
+            pause_margin: Duration::ZERO,
         }
     }
 
@@ -191,7 +194,7 @@ impl PairedProbe {
         if is_large {
             self.next_large_at = now + LARGE_INTERVAL + rtt;
         }
-        let expires_at = now + rtt * 5 / 4 + ECHO_MARGIN;
+        let expires_at = now + rtt * 5 / 4 + ECHO_MARGIN + self.pause_margin;
         self.pending.push_back(Pair { sent_at: now, expires_at, is_large, is_echoed: [false; 2] });
         let number = self.next_number;
         self.next_number = number.wrapping_add(1);
@@ -304,6 +307,25 @@ mod tests {
             let verdicts = (0..2000).map(|_| run_test(|_| rng.random_bool(loss)).0);
             let false_count = verdicts.filter(|&verdict| verdict != Verdict::Equal).count();
             assert!(false_count <= 6, "{false_count} false verdicts at a loss of {loss}");
+        }
+    }
+
+    #[test]
+    fn late_echoes_within_the_pause_margin_are_no_loss() {
+        for (margin_millis, expected) in
+            [(0, Verdict::Impaired(Impairment::HubLossy)), (500, Verdict::Equal)]
+        {
+            let mut test = PairedProbe::new(TESTED_HUB, GatewayId(2), 0);
+            test.pause_margin = Duration::from_millis(margin_millis);
+            let (mut held, release_at) = (Vec::new(), Timestamp::ZERO + Duration::from_millis(500));
+            let verdict = std::iter::repeat(()).find_map(|()| {
+                let now = test.poll_timeout();
+                held.extend(test.poll_pair(now, Duration::from_millis(20)).unwrap());
+                let echoes = held.extract_if(.., |it| it.hub != TESTED_HUB || now >= release_at);
+                echoes.for_each(|echo| test.handle_echo(echo));
+                test.poll_verdict(now)
+            });
+            assert_eq!(verdict, Some(expected));
         }
     }
 

@@ -12,6 +12,7 @@ use super::*;
 use crate::message::{Answer, ConnectorReport, ConnectorState};
 use crate::shop::hub_link::update_states;
 use crate::shop::hub_routes::compare_routes;
+use crate::shop::hub_stalls::compare_stalls;
 
 const CONNECTOR: GatewayId = GatewayId(9);
 const USED_CONNECTOR: SessionConnector = SessionConnector { id: CONNECTOR, is_used: true };
@@ -85,6 +86,7 @@ impl Fixture {
             let active = Some(self.pool.links[self.active].dialer.hub);
             let Self { now, failover, pool, connectors, rng, .. } = self;
             compare_routes(*now, &mut pool.links, connectors, &failover.permitted_classes);
+            compare_stalls(*now, &mut pool.links, &mut pool.shop_stalls);
             update_states(*now, &mut pool.links);
             let switch = failover.select_hub(*now, pool, active, connectors, rng)?;
             self.active = 1 - self.active;
@@ -199,7 +201,7 @@ fn hub_that_answers_only_on_lte_is_left_after_a_longer_comparison() {
 #[test]
 fn fiber_is_given_up_for_a_hub_that_carries_calls_if_lte_may_replace_it() {
     let impairments: [fn(&mut Answer); 2] =
-        [|answer| answer.connectors[0].rtt_micros = 320_000, |answer| answer.is_stalling = true];
+        [|answer| answer.connectors[0].rtt_micros = 320_000, |answer| answer.stall_count = 12];
     for impair in impairments {
         for (active, is_lte_permitted, expects_switch) in
             [(0, true, false), (0, false, true), (1, true, true), (1, false, false)]
@@ -307,6 +309,16 @@ fn silent_connector_moves_the_shop_only_if_the_standby_reaches_it() {
 }
 
 #[test]
+fn unverified_answer_of_a_newly_dialled_hub_moves_no_shop() {
+    let mut fixture = Fixture::new();
+    fixture.get_answer(0).connectors[0].state = ConnectorState::Silent;
+    assert_eq!(fixture.run_until_switch(200, |_, _| false), None);
+    let dialled = HubLink::new(fixture.now, GatewayId(1), &make_hub_entry(2), &mut fixture.rng);
+    fixture.pool.links[1].answered_at = dialled.answered_at;
+    assert_eq!(fixture.run_until_switch(2000, |_, _| false), None);
+}
+
+#[test]
 fn used_session_outweighs_unused_ones() {
     for (reaching_hub, expects_switch) in [(0, false), (1, true)] {
         let mut fixture = Fixture::new();
@@ -336,12 +348,14 @@ fn hub_that_fails_on_lte_is_left_only_if_a_class_may_not_use_fiber() {
 #[test]
 fn impaired_hub_is_left_only_for_a_better_one_and_regained_slowly() {
     let mut fixture = Fixture::new();
-    (0..2).for_each(|hub| fixture.get_answer(hub).is_stalling = true);
+    fixture.pool.links.iter_mut().for_each(|link| link.answered_at = Timestamp::MAX);
+    (0..2).for_each(|hub| fixture.get_answer(hub).stall_count = 12);
     assert_eq!(fixture.run_until_switch(1000, |_, _| false), None);
-    fixture.get_answer(1).is_stalling = false;
-    assert!(fixture.run_until_switch(102, |_, _| false).is_some());
+    fixture.get_answer(1).stall_count = 0;
+    let switch = fixture.run_until_switch(90_000, |_, _| false);
+    assert!(matches!(switch, Some((60_000.., _))), "the other hub must stay quiet: {switch:?}");
     assert_eq!(fixture.run_until_switch(61_000, |_, _| false), None);
-    fixture.get_answer(0).is_stalling = false;
+    fixture.get_answer(0).stall_count = 0;
     let switch = fixture.run_until_switch(61_000, |_, _| false);
     assert!(matches!(switch, Some((10_000.., true))), "{switch:?}");
 }
@@ -361,14 +375,39 @@ fn return_keeps_its_time_if_an_overload_ends_before_the_move() {
 }
 
 #[test]
+fn return_keeps_its_time_through_a_short_silence_of_the_preferred_hub() {
+    for (silence_millis, expects_same_time) in [(1000, true), (3000, false)] {
+        let mut fixture = Fixture::new();
+        fixture.active = 1;
+        assert_eq!(fixture.run_until_switch(1, |_, _| false), None);
+        let return_at = fixture.failover.get_move_time();
+        assert_eq!(fixture.run_until_switch(silence_millis, |hub, _| hub == 0), None);
+        assert_eq!(fixture.run_until_switch(1000, |_, _| false), None);
+        assert_eq!(fixture.failover.get_move_time() == return_at, expects_same_time);
+    }
+}
+
+#[test]
 fn postponement_delays_a_return_but_not_the_move_from_an_impaired_hub() {
     let mut fixture = Fixture::new();
     fixture.active = 1;
     fixture.failover.postpone_moves(fixture.now + Duration::from_secs(60));
     assert_eq!(fixture.run_until_switch(61_000, |_, _| false), Some((60_000, true)));
     fixture.failover.postpone_moves(fixture.now + Duration::from_secs(60));
-    fixture.get_answer(0).is_stalling = true;
+    fixture.get_answer(0).stall_count = 12;
+    fixture.pool.links[1].answered_at = Timestamp::MAX;
     assert!(fixture.run_until_switch(102, |_, _| false).is_some());
+}
+
+#[test]
+fn pausing_hub_is_not_left_by_a_shop_that_pauses_too() {
+    let mut fixture = Fixture::new();
+    for _ in 0..4 {
+        fixture.pool.shop_stalls.counter.record_pause(fixture.now, Duration::from_millis(60));
+    }
+    fixture.get_answer(0).stall_count = 12;
+    fixture.pool.links[1].answered_at = Timestamp::MAX;
+    assert_eq!(fixture.run_until_switch(10_000, |_, _| false), None);
 }
 
 #[test]

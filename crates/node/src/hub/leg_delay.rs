@@ -22,19 +22,19 @@ const RECENT_COUNT: u32 = 50;
 
 impl Hub {
     /// Samples every leg if that is due. Delay that all legs share is the hub's own, or its network's.
-    pub(super) fn update_lateness(&mut self, now: Timestamp) {
-        if now < self.lateness_sample_at {
+    pub(super) fn update_leg_delays(&mut self, now: Timestamp) {
+        if now < self.delay_sample_at {
             return;
         }
-        self.lateness_sample_at = now + SAMPLE_INTERVAL;
+        self.delay_sample_at = now + SAMPLE_INTERVAL;
         let legs = &mut self.connectors.table.peers;
         let min_fraction =
-            legs.iter().map(|(_, leg)| leg.state.lateness.late_fraction).fold(1.0, f32::min);
+            legs.iter().map(|(_, leg)| leg.state.delay.late_fraction).fold(1.0, f32::min);
         for (_, leg) in legs {
             let is_late = leg.tunnel.get_path(0).is_none_or(is_path_late);
-            let lateness = &mut leg.state.lateness;
-            if lateness.record_sample(is_late, min_fraction) {
-                let is_slow = lateness.is_slow;
+            let delay = &mut leg.state.delay;
+            if delay.record_sample(is_late, min_fraction) {
+                let is_slow = delay.is_slow;
                 tracing::info!(connector = leg.name, is_slow, "connector delay changed");
             }
         }
@@ -47,7 +47,7 @@ pub(super) fn is_path_late(path: &Path) -> bool {
 
 /// How often one leg is late.
 #[derive(Default)]
-pub(super) struct Lateness {
+pub(super) struct LegDelay {
     /// The moving average of the samples, from 0 to 1.
     late_fraction: f32,
     pub(super) is_slow: bool,
@@ -55,7 +55,7 @@ pub(super) struct Lateness {
     recent_samples: u64,
 }
 
-impl Lateness {
+impl LegDelay {
     /// Whether the connector is slow, and was late for most of the last second. Unlike `is_slow`,
     /// this ends soon after a pause or an outage.
     pub(super) fn is_mostly_late(&self) -> bool {
@@ -78,11 +78,11 @@ mod tests {
 
     #[test]
     fn connector_is_not_mostly_late_half_a_second_after_an_outage() {
-        let mut lateness = Lateness::default();
-        (0..500).for_each(|_| _ = lateness.record_sample(true, 0.0));
-        assert!(lateness.is_mostly_late());
-        (0..25).for_each(|_| _ = lateness.record_sample(false, 0.0));
-        assert!(lateness.is_slow && !lateness.is_mostly_late());
+        let mut delay = LegDelay::default();
+        (0..500).for_each(|_| _ = delay.record_sample(true, 0.0));
+        assert!(delay.is_mostly_late());
+        (0..25).for_each(|_| _ = delay.record_sample(false, 0.0));
+        assert!(delay.is_slow && !delay.is_mostly_late());
     }
 
     #[test]
@@ -90,12 +90,12 @@ mod tests {
         // The late samples in each second, the best leg's fraction, and the state after 10 s.
         let steps =
             [(5, 0.0, false), (25, 0.45, false), (25, 0.0, true), (5, 0.0, true), (0, 0.0, false)];
-        let mut lateness = Lateness::default();
+        let mut delay = LegDelay::default();
         for (late_count, min_fraction, expected_is_slow) in steps {
             for index in 0..500 {
-                lateness.record_sample(index % 50 < late_count, min_fraction);
+                delay.record_sample(index % 50 < late_count, min_fraction);
             }
-            assert_eq!(lateness.is_slow, expected_is_slow, "{late_count}, {min_fraction}");
+            assert_eq!(delay.is_slow, expected_is_slow, "{late_count}, {min_fraction}");
         }
     }
 }
