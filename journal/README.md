@@ -151,8 +151,9 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [fleet](fleet.md) | the runs on several machines, void ones included | |
 | [where-the-time-goes](where-the-time-goes.md) | the main job at full size: its phases, what the machines did, and the limit | |
 | [cells-in-the-lab](cells-in-the-lab.md) | cells instead of roles on several machines; which machines were on time | |
+| [fleet-tail](fleet-tail.md) | needless hub changes and lost goodput on hosts that pause for up to 0.6 s | |
 | [slow-connectors](slow-connectors.md) | starvation on a connector without CPU time, and how shops leave a slow one | |
-| [recorded-noise](recorded-noise.md) | replayed pauses and delays, the stalls over 3 s, and the list of runs of 4,200 shops | |
+| [recorded-noise](recorded-noise.md) | replayed pauses and delays, the stalls over 3 s, and the list of runs of 4,200 shops | partly: [fleet-tail](fleet-tail.md) |
 | [silent-drops](silent-drops.md) | a dropped port, a policer and dropped offload batches on a leg | |
 | [alerts](alerts.md) | one alert for one cause; false transport changes and loss after a site fails | |
 | [routes-in-a-partition](routes-in-a-partition.md) | which connector publishes the best route while sites cannot reach each other | |
