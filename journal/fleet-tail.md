@@ -18,7 +18,7 @@ Namespaces on one busy machine, development builds, 40 s, one run each. Goodput 
 | --- | --- | --- | --- | --- |
 | 5, 20, 40% | before | 369, and one hub carried 95% | 73, 23, 12 | 338 |
 | | after | 3 | 97, 89, 64 | 529 |
-| 20% each | before | over 200 | 76, 41, 17 | 343 |
+| 20% each | before | 352 | 76, 41, 17 | 343 |
 | | only the changes for hubs | 2 | 66, 50, 28 | 339 |
 | | after | 10 | 98, 88, 84 | 533 |
 
