@@ -100,6 +100,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [fleet-health](fleet-health.md) | shop health, call records and staged policies | partly: [reported-figures](reported-figures.md) |
 | [reported-figures](reported-figures.md) | status against the lab's record; a shop's history; rollback and budgets | |
 | [remote-diagnosis](remote-diagnosis.md) | status, throughput tests and captures from the centre | |
+| [link-load](link-load.md) | when a link is full; samples of the load; top talkers | |
 | [labels](labels.md) | labels beside an inventory that 0.2.1 verifies; removal of shops; a carrier's alert | |
 | [web-pages](web-pages.md) | the fleet's pages, and the package rollout | |
 

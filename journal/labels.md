@@ -25,3 +25,16 @@ script, and a share alone lets 1% of 20,000 pass. So the default limit is small,
 
 0.2.1 ignored other columns, so one that does not fit in a label is skipped with a notice, and the file still imports. "Courier" and "Cashier"
 are two edits from "carrier", so a header of one word counts as misspelt only at one edit.
+
+## A carrier's outage
+
+| option | verdict |
+| --- | --- |
+| a series for each shop and label | Not built. Ten labels of 20,000 shops would be 200,000 series from every hub. |
+| hubs count by carrier | Not built. A hub knows only its own shops, and still lists one that has left it. |
+| **the carrier is a label of the existing series, and the rules count** | Chosen. It adds no series. |
+
+A fixed share would blame every carrier for a region's power failure, and hide those shops' alerts. So the rule compares a carrier with all
+other uplinks. A regional fault of under 10% of a large carrier's uplinks therefore still raises the shops' own alerts.
+
+A hub reads the labels from its inventory on disk when it is scraped. That keeps them out of the workers' roster, and needs no store.

@@ -181,3 +181,44 @@ def test_shop_failing_follows_the_hub_with_the_latest_packet(
         for index, value in enumerate(values)
     }
     assert_alert_state(tmp_path, series, "NestgateShopFailing", is_firing)
+
+
+def build_carrier_fleet(down_shops, lossy_shops=()):
+    """Shops 0 to 4 have one uplink of `Nord "1"`, and 5 to 9 one of Sud."""
+    series = {}
+    for shop in range(10):
+        carrier = json.dumps('Nord "1"' if shop < 5 else "Sud")
+        uplink = f'{{shop="{shop}",uplink="0",kind="fiber",carrier={carrier}}}'
+        is_down, is_lossy = shop in down_shops, shop in lossy_shops
+        series[f'nestgate_shop_enrolled{{shop="{shop}"}}'] = "1x41"
+        series[f"nestgate_shop_uplink_up{uplink}"] = "1x10 0x10 stale" if is_down else "1x41"
+        health = "0x10 3x10 stale" if is_down else f"0x10 {2 * is_lossy}x30"
+        series[f'nestgate_shop_health{{shop="{shop}"}}'] = health
+        if is_lossy:
+            series[f"nestgate_shop_uplink_loss_ratio{uplink}"] = "0x10 0.3x30"
+    return series
+
+
+def test_carrier_outage_is_one_alert(tmp_path):
+    assert_only_alert(
+        tmp_path,
+        build_carrier_fleet([0, 1], lossy_shops=[2]),
+        "NestgateCarrierDown",
+        {"carrier": 'Nord "1"', "severity": "critical"},
+        'The uplinks of Nord "1" are down or lose packets in 3 shops, of which 3 are offline or'
+        " failing.",
+    )
+
+
+@pytest.mark.parametrize(
+    ("down_shops", "carrier_count", "offline_count"),
+    [([0, 1], 0, 2), ([0, 1, 2, 9], 1, 1), ([0, 1, 2, 5, 6, 7], 0, 6)],
+)
+def test_shop_alerts_unless_its_carrier_stands_out(
+    tmp_path, down_shops, carrier_count, offline_count
+):
+    checks = [
+        build_count_check(f'ALERTS{{alertname="Nestgate{name}"}}', count)
+        for name, count in (("CarrierDown", carrier_count), ("ShopOffline", offline_count))
+    ]
+    run_rule_test(tmp_path, build_carrier_fleet(down_shops), promql_expr_test=checks)

@@ -90,8 +90,45 @@ groups:
         expr: >-
           max by (shop, uplink, kind) (nestgate_shop_uplink_up)
             or (nestgate:shop_uplink_up:max == 0 and on (shop) nestgate_shop_enrolled unless on (shop) nestgate_shop_health)
+      # 1 for an uplink that is down or loses 5% of its packets, and otherwise 0.
+      - record: nestgate:shop_uplink_faulty
+        expr: >-
+          max by (shop, uplink) (nestgate_shop_uplink_loss_ratio >= 0.05) * 0 + 1
+            or 1 - max by (shop, uplink) (nestgate:shop_uplink_up:max)
+      - record: nestgate:shop_uplink_carrier
+        expr: >-
+          topk by (shop, uplink) (1, group by (shop, uplink, carrier) (nestgate_shop_uplink_up{carrier!=""}))
+            or (nestgate:shop_uplink_carrier and on (shop) nestgate_shop_enrolled unless on (shop) nestgate_shop_health)
+      - record: nestgate:carrier_uplink_faulty
+        expr: nestgate:shop_uplink_carrier * on (shop, uplink) group_left () nestgate:shop_uplink_faulty
+      - record: nestgate:carrier_faulty_uplinks:sum
+        expr: sum by (carrier) (nestgate:carrier_uplink_faulty)
+      - record: nestgate:carrier_uplinks:count
+        expr: count by (carrier) (nestgate:carrier_uplink_faulty)
+      # Three shops are affected, or both of two. A failure of the power or of a hub affects all carriers
+      # alike, so the carrier's share of faulty uplinks must also exceed that of the others by 10 points.
+      - record: nestgate:carrier_down
+        expr: >-
+          count by (carrier) (group by (carrier, shop) (nestgate:carrier_uplink_faulty == 1))
+            >= clamp(count by (carrier) (group by (carrier, shop) (nestgate:carrier_uplink_faulty)), 2, 3)
+            and nestgate:carrier_faulty_uplinks:sum / nestgate:carrier_uplinks:count
+              - (scalar(sum(nestgate:shop_uplink_faulty)) - nestgate:carrier_faulty_uplinks:sum)
+              / clamp_min(scalar(count(nestgate:shop_uplink_faulty)) - nestgate:carrier_uplinks:count, 1) >= 0.1
+      - record: nestgate:uplink_in_carrier_outage
+        expr: nestgate:carrier_uplink_faulty == 1 and on (carrier) nestgate:carrier_down
+      - alert: NestgateCarrierDown
+        expr: nestgate:carrier_down
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            The uplinks of {{ $labels.carrier }} are down or lose packets in {{ $value }} shops, of which
+            {{ printf "count(group by (shop) (nestgate:uplink_in_carrier_outage{carrier=%q}) unless on (shop) nestgate_shop_health < 2) or vector(0)" $labels.carrier | query | first | value }}
+            are offline or failing.
       - alert: NestgatePathsDown
-        expr: 1 - avg by (kind) (nestgate:shop_uplink_up:max) > 0.05
+        expr: >-
+          1 - avg by (kind) (nestgate:shop_uplink_up:max
+            unless on (shop, uplink) nestgate:uplink_in_carrier_outage) > 0.05
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -132,7 +169,8 @@ groups:
         expr: >-
           min by (shop) (nestgate_shop_health unless (nestgate_shop_silence_seconds
             > on (shop) group_left () min by (shop) (nestgate_shop_silence_seconds))) == 2
-            unless on (shop) (nestgate_shop_missing_service and on (service) nestgate:service_fails_shops
+            unless on (shop) ((nestgate:uplink_in_carrier_outage
+              or nestgate_shop_missing_service and on (service) nestgate:service_fails_shops)
               unless on (shop) nestgate_shop_fault{fault=~"key_conflict|no_policy|host_error"})
         for: 1m
         labels: { severity: critical }
@@ -146,6 +184,7 @@ groups:
         expr: >-
           max by (shop, group) (nestgate_shop_enrolled) unless on (shop) nestgate_shop_health < 3
             unless on (shop) nestgate_shop_never_connected
+            unless on (shop) nestgate:uplink_in_carrier_outage
             unless on (shop) (nestgate_shop_standby and on () nestgate:gateway_up{role="hub"} == 0)
         for: 2m
         labels: { severity: critical }

@@ -123,7 +123,7 @@ impl Store {
 
     /// Reads a hub's or a connector's credentials. It does not contact the store yet.
     pub fn open_as_gateway(config: &StoreConfig, gateway: &GatewayConfig) -> anyhow::Result<Self> {
-        Self::open(config, gateway.policy_key, gateway.state_directory.join(INVENTORY_COPY_NAME))
+        Self::open(config, gateway.policy_key, get_inventory_copy_path(gateway))
     }
 
     fn open(
@@ -143,6 +143,11 @@ impl Store {
             inventory_cache: Mutex::default(),
         })
     }
+}
+
+/// The file in which a hub or a connector keeps the inventory.
+pub fn get_inventory_copy_path(gateway: &GatewayConfig) -> PathBuf {
+    gateway.state_directory.join(INVENTORY_COPY_NAME)
 }
 
 /// Repeats `swap` while it returns `None`, which means that another writer has changed `key`.

@@ -117,6 +117,8 @@ pub struct FlowEvent {
     pub shop_address: SocketAddr,
     /// The other end.
     pub remote_address: SocketAddr,
+    /// Which of them has opened the flow. It is `false` for a denied packet without an entry.
+    pub opened_by_shop: bool,
     /// The latest decision, with its rules. It is `Ok` for a flow that only other connectors may carry.
     pub decision: Option<Result<Decision, Denial>>,
     /// The routed packets toward the shop, and those from it.
@@ -129,7 +131,17 @@ impl FlowEvent {
         let decision = entry.and_then(|it| it.verdict.get()).map(|it| it.decision);
         let (shop, traffic) = (location.shop, entry.map(|it| it.traffic).unwrap_or_default());
         let protocol = Protocol(protocol);
-        Self { kind, shop, protocol, shop_address, remote_address, decision, traffic }
+        let opened_by_shop = entry.is_some_and(|it| it.flow.opened_by_shop);
+        Self {
+            kind,
+            shop,
+            protocol,
+            shop_address,
+            remote_address,
+            opened_by_shop,
+            decision,
+            traffic,
+        }
     }
 }
 
@@ -466,6 +478,13 @@ impl FlowTable {
     /// Removes idle entries. Call it every few seconds.
     pub fn remove_expired(&mut self, now: Timestamp) {
         self.store.remove_expired(now);
+    }
+
+    /// Describes each entry as its `Opened` event does, with its traffic so far.
+    pub fn iter_open_flows(&self) -> impl Iterator<Item = FlowEvent> {
+        self.store
+            .iter_entries()
+            .map(|(location, entry)| FlowEvent::new(FlowEventKind::Opened, &location, Some(entry)))
     }
 
     /// Returns the oldest event. The owner takes all in each iteration of its event loop.

@@ -80,12 +80,16 @@ impl Run {
     fn simulate([up_pct, down_pct]: [f64; 2], rest: &str) -> Self {
         let text = SCENARIO.replace("{FIBER_UP}", &up_pct.to_string());
         let text = text.replace("{FIBER_DOWN}", &down_pct.to_string()) + rest;
-        let plan = Plan::new(Scenario::parse(&text, Path::new("test.toml")).unwrap()).unwrap();
+        Self::simulate_text(&text)
+    }
+
+    fn simulate_text(text: &str) -> Self {
+        let plan = Plan::new(Scenario::parse(text, Path::new("test.toml")).unwrap()).unwrap();
         let [trace, log] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
         let interval = Duration::from_secs(1);
         let options = SimOptions {
             trace: Some(TraceOptions { path: trace.path().to_owned(), shops: vec![0], interval }),
-            log_filter: Some("info".to_owned()),
+            log_filter: Some("info,nestgate_node::load=debug".to_owned()),
             log_gateways: vec!["hub-0".to_owned(), "hub-1".to_owned()],
             log_path: Some(log.path().to_owned()),
             ..SimOptions::new(Stack::find("coupled").unwrap())
@@ -249,4 +253,32 @@ fn outage_keeps_its_length_across_a_change_of_hub_and_is_no_packet_loss() {
             }
         }
     }
+}
+
+#[test]
+fn uplink_is_full_during_an_upload_and_not_with_video_at_half_its_rate() {
+    let simulate_load = |traffic: &str| {
+        let text = SCENARIO.replace("{FIBER_UP}", "0").replace("{FIBER_DOWN}", "0");
+        let text =
+            text.replace("call = 1,", "call = 1, load = 1,") + "uplinks = [{ link = 'lte' }]\n";
+        Run::simulate_text(&format!("{text}[traffic.load]\nservice = 'reliable'\n{traffic}"))
+            .hub_log
+    };
+    let log = simulate_load(
+        "class = 'bulk'\ndirection = 'up'\ngreedy = true\nfile_kb = 4000000\nstart_s = 5\nstop_s = 45",
+    );
+    let read_number = |name: &str| -> u32 {
+        let (_, rest) = log.split_once("load sample").unwrap().1.split_once(name).unwrap();
+        rest.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap()
+    };
+    let figures = ["capacity_kbit: Some(", "full_ms: "].map(read_number);
+    assert!(
+        (9500..=10_100).contains(&figures[0]) && (35_000..=42_000).contains(&figures[1]),
+        "{figures:?}"
+    );
+    // Within this run, only a full link ends a sample.
+    let log = simulate_load(
+        "class = 'video'\nrate_mbit = 5\nfps = 15\nkeyframe_every_s = 2\nkeyframe_kb = 50",
+    );
+    assert!(log.contains("shop health changed") && !log.contains("load sample"), "{log}");
 }

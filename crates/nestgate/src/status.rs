@@ -2,6 +2,8 @@
 
 mod fleet;
 mod history;
+mod labels;
+mod load;
 mod render;
 pub(crate) mod sampler;
 mod web;
@@ -14,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use nestgate_control::config::{ConfigFile, GatewayConfig, OperatorConfig};
+use nestgate_control::store::build_label_name;
 use nestgate_policy::HubAddress;
 use nestgate_runtime::admin::{Snapshot, read_token, request_drain};
 use nestgate_runtime::doctor::{Finding, Severity, check_host};
@@ -85,10 +88,17 @@ pub(crate) struct StatusArguments {
     worst: Option<usize>,
     #[command(flatten)]
     groups: GroupFilter,
+    /// Select only the shops with this label, such as region=North or carrier=Telia. Repeatable.
+    #[arg(long, value_name = "NAME=VALUE", value_parser = labels::parse_selector)]
+    label: Vec<(String, String)>,
+    /// Count the shops and uplinks for each value of this label, or of `group`. Default: carrier.
+    #[arg(long, value_name = "LABEL", value_parser = |text: &str| anyhow::Ok(build_label_name(text)))]
+    by: Option<String>,
     /// Refresh every second.
     #[arg(long)]
     watch: bool,
-    /// Print one JSON array per sample, with an element per gateway, or with --worst or --group per shop.
+    /// Print one JSON array per sample, with an element per gateway, with --worst, --group or --label per
+    /// shop, or with --by per value.
     #[arg(long)]
     json: bool,
 }
@@ -139,9 +149,14 @@ fn show_status(arguments: &StatusArguments) -> anyhow::Result<ExitCode> {
         previous = Some(std::mem::replace(&mut sample, sampler.take_sample()));
     }
     loop {
-        let has_selection = arguments.worst.is_some() || !arguments.groups.names.is_empty();
-        let text = if arguments.json && has_selection {
-            let shops = fleet::select_shops(&sample, &arguments.groups);
+        let has_selection = arguments.worst.is_some()
+            || !arguments.groups.names.is_empty()
+            || !arguments.label.is_empty();
+        let text = if let Some(name) = arguments.by.as_ref().filter(|_| arguments.json) {
+            let shops = fleet::select_shops(&sample, arguments);
+            serde_json::to_string(&labels::summarize_by_label(&shops, name))? + "\n"
+        } else if arguments.json && has_selection {
+            let shops = fleet::select_shops(&sample, arguments);
             let count = arguments.worst.unwrap_or(usize::MAX);
             serde_json::to_string(&shops[..count.min(shops.len())])? + "\n"
         } else if arguments.json {
@@ -202,6 +217,13 @@ fn create_sampler(arguments: &StatusArguments) -> anyhow::Result<Sampler> {
     }
     if let Some(path) = &arguments.token_file {
         sampler.token = Some(read_token(path)?);
+    }
+    if !has_inventory && (arguments.by.is_some() || !arguments.label.is_empty()) {
+        sampler.fetch_listings()?;
+    }
+    arguments.by.iter().try_for_each(|name| labels::check_label(&sampler.fleet, name, None))?;
+    for (name, value) in &arguments.label {
+        labels::check_label(&sampler.fleet, name, Some(value))?;
     }
     Ok(sampler)
 }

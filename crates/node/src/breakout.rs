@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use self::outage::Outage;
 use self::rate::{LinkSample, RateController};
 use self::window::ReceiveWindow;
+use crate::talkers::{Conversation, TALKER_COUNT, Talker, rank_talkers};
 use crate::{PacketHeaders, PacketKind, Refusal};
 use nestgate_flow::{FragmentTable, reverse_tuple};
 
@@ -121,6 +122,8 @@ pub struct Breakout {
     pub is_full: bool,
     /// The last staged version whose candidate has denied a packet that its stable text allows.
     pub denying_version: Option<PolicyVersion>,
+    /// The top talkers of the last sweep, which the driver passes to [`Shop::record_talkers`](crate::Shop::record_talkers).
+    pub talkers: Vec<Talker>,
     packet_at: Option<Timestamp>,
     observe_at: Timestamp,
     sweep_at: Timestamp,
@@ -134,6 +137,8 @@ struct Flow {
     /// Whether a reply has arrived on `uplink`.
     has_reply: bool,
     window: ReceiveWindow,
+    /// The IP bytes since the last sweep, indexed by [`Direction`].
+    byte_counts: [u64; 2],
 }
 
 #[derive(Default)]
@@ -164,6 +169,7 @@ impl Breakout {
             find_translation: Box::new(|_, _| None),
             is_full: false,
             denying_version: None,
+            talkers: Vec::new(),
             packet_at: None,
             observe_at: Timestamp::ZERO,
             sweep_at: Timestamp::ZERO,
@@ -217,6 +223,7 @@ impl Breakout {
         }
         let mut flow = flow.map_err(|it| is_reportable.then_some(it))?;
         flow.has_reply |= direction == Direction::Down;
+        flow.byte_counts[direction as usize] += packet.len() as u64;
         if headers.kind != PacketKind::Error
             && (self.flows.len() < MAX_FLOWS || self.flows.contains_key(&key))
         {
@@ -288,6 +295,15 @@ impl Breakout {
         }
         if now >= self.sweep_at {
             self.sweep_at = now + SWEEP_INTERVAL;
+            let talkers = self.flows.iter_mut().map(|(&(protocol, tuple), flow)| {
+                let [up_bytes, down_bytes] = std::mem::take(&mut flow.byte_counts);
+                Talker {
+                    conversation: Conversation::new(protocol, tuple, true),
+                    up_bytes,
+                    down_bytes,
+                }
+            });
+            self.talkers = rank_talkers(talkers, TALKER_COUNT);
             self.flows.retain(|_, flow| now - flow.used_at < FLOW_TIMEOUT);
         }
     }
@@ -384,6 +400,7 @@ impl Breakout {
         let ranks = self.uplinks.iter().enumerate().filter_map(rank_uplink);
         let (.., uplink) = ranks.min().ok_or(Refusal::NoPath)?;
         Ok(Flow {
+            byte_counts: known.map(|flow| flow.byte_counts).unwrap_or_default(),
             rule,
             uplink,
             used_at: now,
@@ -397,7 +414,7 @@ impl Breakout {
             (self.find_translation)(key.0, key.1)?;
         let rtt = self.uplinks.get(uplink)?.observation?.signal.base_rtt;
         let window = ReceiveWindow::for_open_connection(window_scale, rtt.into());
-        Some(Flow { rule, uplink, used_at: now, has_reply, window })
+        Some(Flow { rule, uplink, used_at: now, has_reply, window, byte_counts: [0; 2] })
     }
 }
 

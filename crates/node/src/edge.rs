@@ -20,6 +20,7 @@ mod routed;
 mod routed_openings;
 mod routed_queue;
 mod send;
+mod traffic;
 mod turns;
 
 use std::collections::VecDeque;
@@ -87,6 +88,7 @@ pub(crate) struct SessionTable<State> {
     reopenings: Reopenings,
     pub(crate) budget: Arc<ResourceBudget>,
     pub(crate) refusals: RefusalLog,
+    pub(crate) traffic: traffic::TrafficCounts,
     side: Side,
     name: String,
     key: PublicKey,
@@ -130,6 +132,7 @@ impl<State> SessionTable<State> {
             reopenings: Reopenings::default(),
             budget: Arc::default(),
             refusals: RefusalLog::default(),
+            traffic: Default::default(),
             side,
             name: name.to_owned(),
             key: key.derive_public_key(),

@@ -114,6 +114,12 @@ pub struct UplinkHealth {
     /// Its name and its bytes in this month; `None` until the shop has reported them.
     #[serde(default)]
     pub usage: Option<UplinkUsage>,
+    /// Whether it has a standing queue: from the shop, and toward it.
+    #[serde(default)]
+    pub is_full: [bool; 2],
+    /// The tunnel's rate in those directions when each was last full.
+    #[serde(default)]
+    pub capacity_kbit: [Option<u32>; 2],
 }
 
 /// What only the shop can see. The counts are since its start.
@@ -154,6 +160,9 @@ pub struct TrafficReport {
     /// The uplinks that have been down for 2 s. A hub probes an idle metered one only rarely.
     #[serde(default)]
     pub down_uplinks: [bool; MAX_PATHS],
+    /// The uplinks on which its traffic has a queue now.
+    #[serde(default)]
+    pub queued_uplinks: [bool; MAX_PATHS],
 }
 
 /// The inputs of a shop's report that a handover keeps.

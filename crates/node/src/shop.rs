@@ -469,8 +469,12 @@ impl Gateway for Shop {
 
     fn poll_event(&mut self) -> Option<Event> {
         let event = self.sessions.events.pop_front()?;
-        if let Event::FlowClosed(record) = &event {
-            self.sessions.record_closed_flow(record);
+        match &event {
+            Event::FlowClosed(record) => self.sessions.record_closed_flow(record),
+            Event::Datagram { flow, payload, .. } => {
+                self.sessions.traffic.record_datagram(*flow, false, payload.len())
+            }
+            _ => {}
         }
         Some(event)
     }

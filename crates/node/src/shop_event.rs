@@ -71,6 +71,8 @@ pub(crate) enum ShopEvent {
         kind: LinkKind,
         transport: Transport,
     },
+    /// It belongs to the history of the load, and is not logged.
+    Talkers(Vec<crate::Talker>),
 }
 
 impl ShopEvent {
@@ -134,6 +136,7 @@ impl ShopEvent {
                 let kind = kind.as_str();
                 tracing::info!(shop, uplink, kind, %transport, ago_ms, "uplink changed its transport")
             }
+            Self::Talkers(_) => {}
             Self::CallEnded(call) => call.write_log_line(shop, "up", ago_ms),
             Self::DiagnosisStarted { operation, user } => {
                 tracing::info!(shop, operation, user, ago_ms, "diagnosis started")
@@ -158,15 +161,21 @@ impl EventBatch {
         self
     }
 
-    /// Logs at most `max_count` events from `next_number`, which it advances. Returns their count.
-    pub(crate) fn log_events(&self, shop: &str, next_number: &mut u64, max_count: usize) -> usize {
+    /// Passes at most `max_count` events from `next_number`, which it advances, to `handle_event`
+    /// with their ages in milliseconds. Returns their count.
+    pub(crate) fn read_events(
+        &self,
+        next_number: &mut u64,
+        max_count: usize,
+        mut handle_event: impl FnMut(ShopEvent, u64),
+    ) -> usize {
         *next_number = self.first_number.max(*next_number);
         let logged_count = usize::try_from(*next_number - self.first_number).unwrap_or(usize::MAX);
         let events = self.events.iter().skip(logged_count).take(max_count);
         let count = events.len();
         for (age_ms, body) in events {
             if let Some(event) = decode_record_body::<ShopEvent>(body) {
-                event.write_log_line(shop, Some(*age_ms));
+                handle_event(event, *age_ms);
             }
         }
         *next_number = next_number.saturating_add(count as u64);
@@ -265,8 +274,8 @@ fn each_event_is_logged_once_despite_repeats_limits_and_overflow() {
     let (mut next_number, mut logged_count) = (0, 0);
     while let Some(batch) = queue.build_batch(now) {
         // The receipt of the first copy is lost.
-        logged_count += batch.log_events("shop", &mut next_number, 50);
-        logged_count += batch.log_events("shop", &mut next_number, 50);
+        logged_count += batch.read_events(&mut next_number, 50, |_, _| {});
+        logged_count += batch.read_events(&mut next_number, 50, |_, _| {});
         queue.handle_receipt(next_number);
     }
     assert_eq!(logged_count, MAX_PENDING_EVENTS);

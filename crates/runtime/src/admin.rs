@@ -9,6 +9,7 @@ mod connected_shops;
 pub mod http;
 mod metrics;
 mod remote;
+mod shop_listing;
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -31,7 +32,11 @@ pub use self::audit::{fetch_audit_evidence, submit_audit_request};
 pub(crate) use self::connected_shops::ConnectedShops;
 pub use self::http::read_token;
 pub(crate) use self::remote::start_http_server;
-pub use self::remote::{fetch_remote_snapshot, fetch_shop_history, relay_diagnostic};
+pub use self::remote::{
+    HubListings, fetch_listings, fetch_remote_snapshot, fetch_shop_history, relay_diagnostic,
+};
+pub(crate) use self::shop_listing::ListingCache;
+pub use self::shop_listing::{ShopListing, find_uplink_label};
 use crate::event_log::EventLog;
 use crate::handover::inherit_or_open;
 use crate::health::{Health, Problem};
@@ -237,6 +242,7 @@ pub(crate) struct SnapshotSource {
     pub(crate) connected_shops: Option<ConnectedShops>,
     /// Present in a hub.
     pub(crate) audit: Option<std::sync::Arc<AuditService>>,
+    pub(crate) listings: Arc<ListingCache>,
 }
 
 impl WorkerHandle {

@@ -160,8 +160,12 @@ fn run_loop(state: &Weak<Mutex<State>>, worker: &WorkerHandle) {
         // A worker that is frozen or exports its state gets one request only.
         if let Some(pings) = state.breakout.poll_observation(now).filter(|_| !is_observing) {
             is_observing = true;
-            let sender = sender.clone();
+            let (sender, talkers) = (sender.clone(), std::mem::take(&mut state.breakout.talkers));
             worker.send_command(Command::Call(Box::new(move |gateway| {
+                gateway
+                    .downcast_mut::<Shop>()
+                    .into_iter()
+                    .for_each(|it| it.record_talkers(&talkers));
                 _ = sender.send((get_time(), observe_uplinks(gateway, pings)));
             })));
         }

@@ -98,7 +98,11 @@ pub fn run_hub<G: Gateway>(
         Ok((event_loop, ()))
     };
     let workers = (0..config.workers).map(open_worker).collect::<anyhow::Result<Vec<_>>>()?;
-    let handles = workers.iter().map(|(event_loop, ())| event_loop.get_handle()).collect();
+    let handles = Vec::from_iter(workers.iter().map(|(event_loop, ())| event_loop.get_handle()));
+    crate::shop_history::load::start_recording(
+        config.gateway.state_directory.clone(),
+        handles.clone(),
+    )?;
     start_listener(config.list_tcp_addresses(), handles, enrollment, supervisor.health.clone())?;
     supervisor.run(workers, |gateway, _| create_hub(get_time(), HubSettings { gateway }))
 }

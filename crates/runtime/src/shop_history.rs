@@ -1,6 +1,8 @@
 //! A hub's history of its shops: its log lines that name a shop, as JSON lines in two files of its
 //! state directory. When the newer file is full, it replaces the older one.
 
+pub mod load;
+
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
@@ -40,6 +42,9 @@ pub struct ShopHistory {
     pub events: Vec<HistoryEvent>,
     /// If the hub has discarded or left out earlier events: from when its answer is complete.
     pub complete_from_ms: Option<u64>,
+    /// `None` from a hub of release 0.2.1.
+    #[serde(default)]
+    pub load: Option<load::LoadHistory>,
 }
 
 /// One event.
@@ -92,6 +97,11 @@ pub(crate) fn check_history() -> Option<String> {
     Some(format!("the history cannot be written to {}: {cause}", directory.display()))
 }
 
+/// A hub's state directory.
+fn get_directory() -> Option<&'static Path> {
+    HISTORY.get().map(|(directory, _)| directory.as_path())
+}
+
 /// Returns the newest events of `shop` in `period`, which is in Unix milliseconds.
 pub(crate) fn read_history(shop: &str, period: &RangeInclusive<u64>) -> io::Result<ShopHistory> {
     let Some((directory, _)) = HISTORY.get() else { return Ok(ShopHistory::default()) };
@@ -124,10 +134,12 @@ fn lock_backlog(backlog: &Mutex<Backlog>) -> MutexGuard<'_, Backlog> {
 fn append_lines(directory: &Path, backlog: &Mutex<Backlog>, lines: &[Vec<u8>]) {
     let new_text = lines.concat();
     let text = [&lock_backlog(backlog).text[..], &new_text].concat();
-    let result = open_newer_file(directory, MAX_FILE_BYTES).and_then(|mut file| {
-        let length = file.metadata()?.len();
-        file.write_all(&text).inspect_err(|_| _ = file.set_len(length))
-    });
+    let result = open_newer_file(FILE_NAMES.map(|it| directory.join(it)), MAX_FILE_BYTES).and_then(
+        |mut file| {
+            let length = file.metadata()?.len();
+            file.write_all(&text).inspect_err(|_| _ = file.set_len(length))
+        },
+    );
     let mut backlog = lock_backlog(backlog);
     match &result {
         Ok(()) => backlog.text = Vec::new(),
@@ -139,8 +151,7 @@ fn append_lines(directory: &Path, backlog: &Mutex<Backlog>, lines: &[Vec<u8>]) {
 }
 
 /// Rotates the files if the newer one has `max_bytes`, and ends a line that a crash has cut short.
-fn open_newer_file(directory: &Path, max_bytes: u64) -> io::Result<File> {
-    let [older, newer] = FILE_NAMES.map(|name| directory.join(name));
+fn open_newer_file([older, newer]: [PathBuf; 2], max_bytes: u64) -> io::Result<File> {
     if fs::metadata(&newer).is_ok_and(|metadata| metadata.len() >= max_bytes) {
         fs::rename(&newer, older)?;
     }
@@ -186,7 +197,7 @@ fn read_files(
         }
     }
     let complete_from_ms = complete_from_ms.max(dropped_ms).filter(|time| time > period.start());
-    Ok(ShopHistory { hub: String::new(), events: events.into(), complete_from_ms })
+    Ok(ShopHistory { events: events.into(), complete_from_ms, ..ShopHistory::default() })
 }
 
 fn parse_event(line: &[u8]) -> Option<HistoryEvent> {
@@ -210,7 +221,11 @@ fn history_is_bounded_survives_a_cut_line_and_says_where_it_starts() {
             "timestamp": format!("1970-01-01T00:00:{second}Z"), "message": "m", "shop": shop, "ago_ms": 500,
         });
         // Each round also leaves the start of a line, as a crash does.
-        write!(open_newer_file(directory.path(), 800).unwrap(), "{line}\n{{\"ti").unwrap();
+        write!(
+            open_newer_file(FILE_NAMES.map(|it| directory.path().join(it)), 800).unwrap(),
+            "{line}\n{{\"ti"
+        )
+        .unwrap();
     }
     let read_times = |period| {
         let history =

@@ -224,6 +224,7 @@ impl<'a> Supervisor<'a> {
             log: self.log.clone(),
             connected_shops: crate::admin::ConnectedShops::open(self.store, self.config)?,
             audit: crate::admin::AuditService::open(self.store, self.config)?,
+            listings: Arc::new(crate::admin::ListingCache::new(self.config)),
         };
         if let Some(address) = self.config.metrics_address {
             start_http_server(

@@ -8,12 +8,9 @@ Failure: NestgateShopFailing is active for each running shop, although payments 
 NestgateShopOffline for the third. `history` knows no revoked shop.
 """
 
-import base64
-import json
 import time
-from pathlib import Path
 
-from harness.case import BINARY, IS_CONTROL, RUN_DIRECTORY, report_verdict, wait_until
+from harness.case import IS_CONTROL, report_verdict, wait_until
 from harness.cluster import (
     SHOP_NUMBERS,
     build_topology,
@@ -22,43 +19,11 @@ from harness.cluster import (
     route_to_connectors,
     run_operator_command,
 )
-from harness.nodes import run_shell, start_process
+from harness.monitoring import DIRECTORY, fetch_page, query_prometheus, start_prometheus
 
 CAMERA_SERVICE = (
     '\n[[service]]\nname = "cameras"\nconnectors = ["connector-2"]\nprefixes = ["10.9.0.0/16"]\n'
 )
-ALERTS_PATH = Path(__file__).parents[3] / "packaging/monitoring/alerts.yml"
-DIRECTORY = Path(RUN_DIRECTORY, "d")
-
-
-def query_prometheus(expression):
-    url = "127.0.0.1:9090/api/v1/query"
-    answer = run_shell("net", f"curl -s --get {url} --data-urlencode 'query={expression}' || true")
-    return json.loads(answer)["data"]["result"] if answer.startswith("{") else []
-
-
-def start_prometheus():
-    job = {
-        "job_name": "nestgate",
-        "scheme": "https",
-        "tls_config": {"ca_file": "metrics.pem", "server_name": "nestgate"},
-        "authorization": {"credentials_file": "metrics.token"},
-        "static_configs": [{"targets": ["172.20.1.1:9464", "172.20.2.1:9464"]}],
-    }
-    intervals = {"scrape_interval": "2s", "evaluation_interval": "1s"}
-    config = {"global": intervals, "rule_files": [str(ALERTS_PATH)], "scrape_configs": [job]}
-    (DIRECTORY / "prometheus.yml").write_text(json.dumps(config))
-    options = f"--config.file={DIRECTORY}/prometheus.yml", f"--storage.tsdb.path={DIRECTORY}/data"
-    start_process("net", "prometheus", *options)
-
-
-def fetch_shop_page():
-    start_process("net", BINARY, "web", "--config", f"{DIRECTORY}/operator.toml")
-    login = base64.b64encode(b"a:" + (DIRECTORY / "metrics.token").read_bytes().strip()).decode()
-    command = f"curl -s -H 'Authorization: Basic {login}' '127.0.0.1:9470/shop?name=shop-1' || true"
-    wait_until(lambda: run_shell("net", command), 10)
-    return run_shell("net", command)
-
 
 build_topology(shop_count=3, hub_count=2, has_etcd=False, has_lte=False, has_delay=False)
 route_to_connectors([1])
@@ -82,7 +47,7 @@ named_count = sum("degraded" in row and "(cameras)" in row for row in status.spl
 assert run_operator_command("shops revoke shop-1")[0] == 0
 has_history = [
     "active hub changed" in text
-    for text in (run_operator_command("history SHOP-1")[1], fetch_shop_page())
+    for text in (run_operator_command("history SHOP-1")[1], fetch_page("shop?name=shop-1"))
 ]
 expected = ([], 0) if IS_CONTROL else ([("NestgateServiceDown", "cameras")], 2)
 report_verdict(

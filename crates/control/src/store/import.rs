@@ -12,6 +12,7 @@ use nestgate_wire::PublicKey;
 use serde::Serialize;
 
 pub use self::header::build_label_name;
+pub(super) use self::header::find_uplink_label;
 use self::header::{Column, parse_header, split_prefixes};
 use super::inventory::GatewayConflict;
 use super::labels::MAX_LABEL_COUNT;

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use nestgate_policy::normalize_name;
-use serde::{Serialize, Serializer};
+use nestgate_wire::LinkKind;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::InventoryShop;
 
@@ -36,6 +37,42 @@ impl Labels {
     pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> + Clone {
         self.0.iter().map(|(name, value)| (&**name, &**value))
     }
+
+    /// The `carrier` or the `circuit` of the uplink with `index` and `name`. `kind` is `None` unless
+    /// it is the shop's first uplink of its kind.
+    pub fn find_uplink_property(
+        &self,
+        property: &str,
+        index: usize,
+        name: Option<&str>,
+        kind: Option<LinkKind>,
+    ) -> Option<&str> {
+        let name = std::cell::LazyCell::new(|| name.map(join_words).unwrap_or_default());
+        let has_number = |selector: &str, prefix: &str| {
+            selector.strip_prefix(prefix).and_then(|it| it.parse().ok()) == Some(index + 1)
+        };
+        let labels = self.iter().filter_map(|(label, value)| {
+            let selector = label.strip_suffix(property)?;
+            let rank = match selector.strip_suffix('_') {
+                None => (selector.is_empty() && index == 0).then_some(3),
+                Some(it) if kind.is_some_and(|kind| kind.as_str() == it) => Some(2),
+                Some(it) if *name == it => Some(0),
+                // Interfaces with such names can be numbered from 0.
+                Some(it) if has_number(it, "wan") => (!name.starts_with("wan")).then_some(1),
+                Some(it) => has_number(it, "uplink_").then_some(1),
+            };
+            Some((rank?, value))
+        });
+        labels.min().map(|(_, value)| value)
+    }
+
+    /// The carriers of a shop whose uplinks are unknown.
+    pub fn iter_carriers(&self) -> impl Iterator<Item = &str> {
+        let is_uplink_label = |name: &str| super::import::find_uplink_label(name).is_some();
+        let labels =
+            self.iter().filter(move |(name, _)| name.ends_with("carrier") && is_uplink_label(name));
+        labels.map(|(_, value)| value)
+    }
 }
 
 /// A later value of a name replaces an earlier one, and an empty value removes the label.
@@ -49,6 +86,13 @@ impl<'a> FromIterator<(&'a str, &'a str)> for Labels {
 impl Serialize for Labels {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_map(self.iter())
+    }
+}
+
+impl<'de> Deserialize<'de> for Labels {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let labels = BTreeMap::<String, String>::deserialize(deserializer)?;
+        Ok(labels.iter().map(|(name, value)| (name.as_str(), value.as_str())).collect())
     }
 }
 
@@ -93,4 +137,26 @@ pub(super) fn apply_table(bytes: &[u8], shops: &mut [InventoryShop]) {
     for (shop, row) in shops.iter_mut().zip(rows) {
         shop.labels = Labels(row.into_iter().filter_map(get_label).collect());
     }
+}
+
+#[test]
+fn uplink_has_the_carrier_of_its_name_then_its_number_then_its_kind() {
+    let headers = ["ISP (wan1)", "Carrier 3", "Fibre provider", "Carrier", "Parcel carrier"];
+    let names = headers.map(super::build_label_name);
+    let labels = Labels::from_iter(names.iter().map(String::as_str).zip(headers));
+    for (index, name, kind, expected) in [
+        (1, "wan1", Some(LinkKind::Fiber), Some("ISP (wan1)")),
+        (0, "eth0", Some(LinkKind::Fiber), Some("ISP (wan1)")),
+        (2, "eth2", Some(LinkKind::Fiber), Some("Carrier 3")),
+        (0, "wan0", Some(LinkKind::Fiber), Some("Fibre provider")),
+        (0, "wan0", Some(LinkKind::Lte), Some("Carrier")),
+        (1, "eth1", None, None),
+    ] {
+        assert_eq!(
+            labels.find_uplink_property("carrier", index, Some(name), kind),
+            expected,
+            "{name}"
+        );
+    }
+    assert_eq!(labels.iter_carriers().count(), 4);
 }

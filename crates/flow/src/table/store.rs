@@ -112,9 +112,13 @@ impl EntryStore {
     pub(super) fn iter_flows(
         &self,
     ) -> impl Iterator<Item = (Option<GatewayId>, EntryKey, TrackedFlow)> {
-        self.shops
-            .iter()
-            .flat_map(|(shop, it)| it.entries.iter().map(|(key, entry)| (*shop, *key, entry.flow)))
+        self.iter_entries().map(|(location, entry)| (location.shop, location.key, entry.flow))
+    }
+
+    pub(super) fn iter_entries(&self) -> impl Iterator<Item = (Location, &Entry)> {
+        self.shops.iter().flat_map(|(&shop, it)| {
+            it.entries.iter().map(move |(&key, entry)| (Location { shop, key, index: 0 }, entry))
+        })
     }
 
     /// Removes a quarter of the entries of `shop` at once, so that the search for them is rare. Each

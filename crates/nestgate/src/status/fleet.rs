@@ -3,13 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use nestgate_control::store::Labels;
 use nestgate_node::{Fault, HealthLevel, ShopHealth, UplinkHealth};
 use nestgate_policy::is_same_name;
+use nestgate_runtime::admin::find_uplink_label;
 use nestgate_wire::{PathState, Role, Transport};
 use serde::Serialize;
 
+use super::labels::{has_label, render_label_table};
 use super::render::{MAX_FAULT_ROWS, format_counts, format_option, render_table};
-use super::sampler::GroupFilter;
 use super::{Sample, StatusArguments};
 use crate::output::join_items;
 
@@ -19,6 +21,7 @@ pub(crate) struct ShopStatus<'a> {
     pub(crate) name: &'a str,
     /// `None` without the inventory.
     pub(crate) group: Option<&'a str>,
+    pub(crate) labels: Option<&'a Labels>,
     /// Whether a hub knows it now, or it has ever acknowledged a policy.
     pub(crate) has_connected: bool,
     /// `None` if the shop may be active on a hub that was not asked, or did not answer.
@@ -31,7 +34,24 @@ pub(crate) struct ShopStatus<'a> {
     pub(crate) is_listed_offline: bool,
 }
 
-impl ShopStatus<'_> {
+impl<'a> ShopStatus<'a> {
+    /// The `carrier` or the `circuit` of one of its uplinks.
+    pub(super) fn find_uplink_label(
+        &self,
+        property: &str,
+        uplink: &UplinkHealth,
+    ) -> Option<&'a str> {
+        find_uplink_label(self.labels?, property, self.health?, uplink)
+    }
+
+    pub(super) fn describe_uplinks(&self) -> String {
+        let describe = |uplink| match self.find_uplink_label("carrier", uplink) {
+            Some(carrier) => format!("{} ({carrier})", describe_uplink(uplink)),
+            None => describe_uplink(uplink),
+        };
+        format_option(self.health.map(|it| join_items(it.uplinks.iter().map(describe), ", ")))
+    }
+
     pub(crate) fn describe_faults(&self) -> String {
         let Some(health) = self.health.filter(|_| self.level != Some(HealthLevel::Offline)) else {
             return match self.level {
@@ -96,10 +116,11 @@ impl ShopStatus<'_> {
 /// Every shop that is enrolled or that a hub knows, worst first.
 pub(crate) fn list_shops(sample: &Sample) -> Vec<ShopStatus<'_>> {
     let level = sample.errors.is_empty().then_some(HealthLevel::Offline);
-    let enrolled = sample.fleet.roster.iter().map(|shop| ShopStatus {
-        name: &shop.name,
+    let enrolled = sample.fleet.listings.iter().map(|(name, shop)| ShopStatus {
+        name,
         group: Some(&shop.group),
-        has_connected: sample.fleet.acknowledgements.contains_key(&shop.name),
+        labels: Some(&shop.labels),
+        has_connected: sample.fleet.acknowledgements.contains_key(name),
         level,
         ..ShopStatus::default()
     });
@@ -135,18 +156,22 @@ pub(crate) fn list_shops(sample: &Sample) -> Vec<ShopStatus<'_>> {
     shops
 }
 
-/// Like [`list_shops`], for the shops in `groups`.
-pub(super) fn select_shops<'a>(sample: &'a Sample, groups: &GroupFilter) -> Vec<ShopStatus<'a>> {
-    let mut shops = list_shops(sample);
+/// Like [`list_shops`], for the shops with the groups and labels of `arguments`.
+pub(super) fn select_shops<'a>(
+    sample: &'a Sample,
+    arguments: &StatusArguments,
+) -> Vec<ShopStatus<'a>> {
+    let (mut shops, groups) = (list_shops(sample), &arguments.groups);
     shops.retain(|shop| {
-        groups.names.is_empty() || groups.names.iter().any(|it| shop.is_in_group(it))
+        (groups.names.is_empty() || groups.names.iter().any(|it| shop.is_in_group(it)))
+            && arguments.label.iter().all(|(name, value)| has_label(shop, name, value))
     });
     shops
 }
 
-/// The summary, the table of shops, that of their uplinks, and a note about omitted rows.
-pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [String; 4] {
-    let mut shops = select_shops(sample, &arguments.groups);
+/// The summary, the tables of a label, of shops and of their uplinks, and a note about omitted rows.
+pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [String; 5] {
+    let mut shops = select_shops(sample, arguments);
     if shops.is_empty() {
         return Default::default();
     }
@@ -165,6 +190,7 @@ pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [Str
         count_names(&releases),
         count_names(&policies),
     );
+    let label_table = render_label_table(&shops, arguments);
     shops.retain(|shop| match &arguments.peer {
         Some(name) => is_same_name(name, shop.name),
         None => {
@@ -179,25 +205,42 @@ pub(super) fn render_shops(sample: &Sample, arguments: &StatusArguments) -> [Str
     let detailed = shops.iter().take(if is_detailed { limit } else { 0 });
     let uplink_rows = detailed.flat_map(|shop| {
         let uplinks = shop.health.into_iter().flat_map(|health| &health.uplinks);
-        uplinks.map(|uplink| [&[shop.name.to_owned()], &list_plan_cells(uplink)[..]].concat())
+        uplinks.map(|uplink| {
+            [
+                &[shop.name.to_owned()],
+                &list_plan_cells(uplink)[..],
+                &list_circuit_cells(shop, uplink),
+            ]
+            .concat()
+        })
     });
     [
         summary,
+        label_table,
         render_table(header, shops.iter().take(limit).map(build_row).collect()),
-        render_table("SHOP|UPLINK|KIND|METERED|MONTH MB|BUDGET MB", uplink_rows.collect()),
+        render_table(
+            "SHOP|UPLINK|KIND|METERED|MONTH MB|BUDGET MB|CAPACITY Mbit/s UP/DOWN|CARRIER|CIRCUIT",
+            uplink_rows.collect(),
+        ),
         note.unwrap_or_default(),
     ]
 }
 
-pub(super) fn describe_uplink(uplink: &UplinkHealth) -> String {
+fn describe_uplink(uplink: &UplinkHealth) -> String {
     let UplinkHealth { kind, rtt_ms, loss_pct, .. } = uplink;
     match uplink.is_up {
-        true if uplink.transport == Transport::Tcp => {
-            format!("{kind} {rtt_ms:.0} ms {loss_pct:.1}% over tcp")
-        }
-        true => format!("{kind} {rtt_ms:.0} ms {loss_pct:.1}%"),
+        true => format!("{kind} {rtt_ms:.0} ms {loss_pct:.1}%{}", describe_conditions(uplink)),
         false => format!("{kind} down"),
     }
+}
+
+/// What follows the figures of a working uplink.
+pub(super) fn describe_conditions(uplink: &UplinkHealth) -> String {
+    let conditions = [
+        (uplink.transport == Transport::Tcp, " over tcp"),
+        (uplink.is_full.contains(&true), " full"),
+    ];
+    conditions.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
 }
 
 /// The uplink's name, kind and metering, and its month's and its budget's MB.
@@ -212,6 +255,16 @@ pub(super) fn list_plan_cells(uplink: &UplinkHealth) -> [String; 5] {
     ]
 }
 
+/// The uplink's capacity, its carrier and its circuit.
+pub(super) fn list_circuit_cells(shop: &ShopStatus<'_>, uplink: &UplinkHealth) -> [String; 3] {
+    let capacities = uplink
+        .capacity_kbit
+        .map(|it| format_option(it.map(|kbit| format!("{:.1}", f64::from(kbit) / 1e3))));
+    let [carrier, circuit] =
+        ["carrier", "circuit"].map(|it| format_option(shop.find_uplink_label(it, uplink)));
+    [capacities.join("/"), carrier, circuit]
+}
+
 fn build_row(shop: &ShopStatus<'_>) -> Vec<String> {
     vec![
         shop.name.to_owned(),
@@ -220,9 +273,7 @@ fn build_row(shop: &ShopStatus<'_>) -> Vec<String> {
         format_option(shop.get_software_version()),
         format_option(shop.health.and_then(|health| health.policy_version)),
         shop.describe_voice_loss(),
-        format_option(
-            shop.health.map(|it| join_items(it.uplinks.iter().map(describe_uplink), ", ")),
-        ),
+        shop.describe_uplinks(),
         shop.describe_faults(),
     ]
 }

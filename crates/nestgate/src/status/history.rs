@@ -13,6 +13,7 @@ use nestgate_runtime::shop_history::HistoryEvent;
 use serde::Serialize;
 use serde_json::Value;
 
+use super::load::{HubSample, encode_load, format_load, list_full_events};
 use super::sampler::{Sampler, Target};
 use crate::output::{format_table, join_items, print_line};
 
@@ -38,6 +39,9 @@ pub(crate) struct HistoryArguments {
     /// Ask the hubs with these `metrics_address` values, and do not read the store.
     #[arg(long, value_name = "ADDRESS", num_args = 1..)]
     remote: Vec<HubAddress>,
+    /// Show the uplinks' load and capacity, and the top talkers, instead of the events.
+    #[arg(long)]
+    load: bool,
     /// Print JSON.
     #[arg(long)]
     json: bool,
@@ -55,6 +59,9 @@ pub(super) struct MergedEvent {
 pub(super) struct MergedHistory {
     /// Oldest first.
     pub(super) events: Vec<MergedEvent>,
+    pub(super) samples: Vec<HubSample>,
+    /// The hubs that lack samples of the period.
+    pub(super) load_warnings: Vec<String>,
     /// The hubs that no longer have the whole period.
     pub(super) warnings: Vec<String>,
     /// The hubs that did not answer.
@@ -74,17 +81,21 @@ pub(super) fn print_history(arguments: &HistoryArguments) -> anyhow::Result<Exit
         let token = config.metrics_token_file.as_deref().map(read_token).transpose()?;
         (sampler, shop) = (Sampler { targets, token, ..Sampler::default() }, &arguments.shop);
     }
-    let MergedHistory { events, warnings, errors } = fetch_history(&sampler, shop, &period);
+    let MergedHistory { events, samples, load_warnings, warnings, errors } =
+        fetch_history(&sampler, shop, &period);
     let build_row = |MergedEvent { hub, event }: &MergedEvent| {
         [format_time(event.unix_ms), hub.clone(), event.message.clone(), format_fields(event)]
     };
     match arguments.json {
+        true if arguments.load => print_line(encode_load(&samples))?,
+        false if arguments.load => print_line(format_load(&samples))?,
         true => print_line(serde_json::to_string(&events)?)?,
         false => {
             let events = combine_moves(events);
             print_line(format_table("TIME (UTC)|HUB|EVENT|DETAILS", events.iter().map(build_row)))?
         }
     }
+    let warnings = if arguments.load { load_warnings } else { warnings };
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
     errors.iter().for_each(|error| eprintln!("error: {error:#}"));
     Ok(ExitCode::from(
@@ -112,6 +123,17 @@ pub(super) fn fetch_history(
                         format!("the events of {hub} are incomplete before {}", format_time(time))
                     }),
                 );
+                merged.load_warnings.extend(match &history.load {
+                    None => Some(format!("{hub} records no load until it is upgraded")),
+                    Some(load) => {
+                        load.complete_from_ms.filter(|time| time > period.start()).map(|time| {
+                            format!("the load at {hub} is incomplete before {}", format_time(time))
+                        })
+                    }
+                });
+                let samples = history.load.into_iter().flat_map(|load| load.samples);
+                let samples = samples.filter(|it| it.get_end_ms() >= *period.start());
+                merged.samples.extend(samples.map(|sample| (hub.clone(), sample)));
                 let attach_hub = |event| MergedEvent { hub: hub.clone(), event };
                 events.extend(history.events.into_iter().map(attach_hub));
             }
@@ -125,6 +147,12 @@ pub(super) fn fetch_history(
     }
     events.iter_mut().for_each(|it| drop(it.event.fields.remove("attach_counter")));
     events.retain(|it| period.contains(&it.event.unix_ms));
+    merged.samples.sort_by_key(|(_, sample)| sample.unix_ms);
+    events.extend(list_full_events(&merged.samples).into_iter().filter(|it| {
+        let duration_s = it.event.fields["duration_s"].as_u64().unwrap_or_default();
+        it.event.unix_ms <= *period.end() && it.event.unix_ms + duration_s * 1000 >= *period.start()
+    }));
+    events.sort_by_key(|it| it.event.unix_ms);
     MergedHistory { events, ..merged }
 }
 

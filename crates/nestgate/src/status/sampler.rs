@@ -1,6 +1,6 @@
 //! Asks several gateways for their state at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
@@ -10,9 +10,12 @@ use anyhow::{Context, ensure};
 use nestgate_control::config::OperatorConfig;
 use nestgate_control::store::{Acknowledgements, InventoryShop, Store};
 use nestgate_policy::{
-    DEFAULT_METRICS_PORT, HubAddress, HubEntry, Roster, ShopRecord, is_same_name, normalize_name,
+    ConnectorEntry, DEFAULT_METRICS_PORT, HubAddress, HubEntry, Roster, Service, ShopRecord,
+    is_same_name, normalize_name,
 };
-use nestgate_runtime::admin::{Snapshot, fetch_remote_snapshot, fetch_snapshot, read_token};
+use nestgate_runtime::admin::{
+    ShopListing, Snapshot, fetch_listings, fetch_remote_snapshot, fetch_snapshot, read_token,
+};
 
 pub(crate) enum Target {
     Local(PathBuf),
@@ -30,6 +33,10 @@ pub(crate) struct Sampler {
 #[derive(Default)]
 pub(crate) struct Fleet {
     pub(crate) hubs: Vec<HubEntry>,
+    pub(crate) connectors: Vec<ConnectorEntry>,
+    pub(crate) services: Vec<Service>,
+    /// The enrolled shops, by name. Without the store, a hub can supply them.
+    pub(crate) listings: BTreeMap<String, ShopListing>,
     /// The enrolled shops.
     pub(crate) roster: Roster,
     /// All shops, also those that are revoked or wait for a new device.
@@ -107,11 +114,29 @@ impl Sampler {
             token: operator.metrics_token_file.as_deref().map(read_token).transpose()?,
             fleet: Arc::new(Fleet {
                 hubs: policy.hubs().to_vec(),
+                connectors: policy.connectors().to_vec(),
+                services: policy.services().to_vec(),
+                listings: ShopListing::list_enrolled(&inventory),
                 acknowledgements: store.read_acknowledgements(&roster)?,
                 roster,
                 inventory: inventory.shops,
             }),
         })
+    }
+
+    /// Takes the shops and their labels from the first remote target that has any.
+    pub(crate) fn fetch_listings(&mut self) -> anyhow::Result<()> {
+        let mut answers = self.query_hubs(|address, token| fetch_listings(address, token));
+        answers.sort_by_key(|answer| !answer.as_ref().is_ok_and(|it| !it.shops.is_empty()));
+        let answer =
+            answers.into_iter().next().context("--by and --label need --fleet or --remote")??;
+        let mut acknowledgements = Acknowledgements::from_iter(
+            answer.shops.keys().map(|name| (name.clone(), Default::default())),
+        );
+        answer.never_connected.iter().for_each(|name| _ = acknowledgements.remove(name));
+        self.fleet =
+            Arc::new(Fleet { listings: answer.shops, acknowledgements, ..Fleet::default() });
+        Ok(())
     }
 
     pub(crate) fn take_sample(&self) -> Sample {

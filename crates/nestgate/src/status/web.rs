@@ -2,6 +2,7 @@
 
 mod fleet_pages;
 mod layout;
+mod load_plot;
 mod shop_page;
 
 use std::net::{SocketAddr, TcpListener};
@@ -86,9 +87,15 @@ pub(super) fn serve_pages(arguments: &WebArguments) -> anyhow::Result<ExitCode> 
 fn handle_request(request: &Request, view: &FleetView) -> Response {
     let page = match request.route.as_str() {
         "GET /" => Ok(fleet_pages::render_overview(view)),
+        "GET /labels" => fleet_pages::render_label_page(view, request),
         "GET /shops" => Ok(fleet_pages::render_shop_list(view, request)),
         "GET /shop" => shop_page::render_shop(view, request),
-        _ => return Response::from_error("404 Not Found", "expected GET /, /shops or /shop"),
+        _ => {
+            return Response::from_error(
+                "404 Not Found",
+                "expected GET /, /labels, /shops or /shop",
+            );
+        }
     };
     match page {
         Ok(page) => Response::new("text/html; charset=utf-8", page.into_string()),

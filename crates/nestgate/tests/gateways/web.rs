@@ -5,10 +5,10 @@ use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use nestgate_control::status_tls::StatusCertificate;
-use nestgate_runtime::admin::http::{Response, start_server};
+use nestgate_runtime::admin::http::{Request, Response, start_server};
 use nestgate_runtime::config::GatewayConfig;
 use nestgate_wire::SecretKey;
 
@@ -36,13 +36,20 @@ impl Network {
         format!("http://operator:{password}@{ADDRESS}/")
     }
 
-    /// Enrolls a shop that does not run for each name and group.
+    /// Enrolls a shop that does not run for each name and group. The group is also its carrier.
     fn add_shops(&self, shops: impl Iterator<Item = (String, String)>) {
-        let mut text = "name,group,prefixes,key\n".to_owned();
+        let mut text =
+            "name,group,prefixes,key,region,fiber carrier,fiber circuit,lte carrier,lte circuit\n"
+                .to_owned();
         for (index, (name, group)) in shops.enumerate() {
             let key = SecretKey::from_seed(rand::random()).derive_public_key();
-            writeln!(text, "{name},{group},10.{}.{}.0/24,{key}", 129 + index / 256, index % 256)
-                .unwrap();
+            let prefix = format!("10.{}.{}.0/24", 129 + index / 256, index % 256);
+            let labels = format!(
+                "area {},{group},F-{index:08},mobile {},L-{index:08}",
+                index % 50,
+                index % 3
+            );
+            writeln!(text, "{name},{group},{prefix},{key},{labels}").unwrap();
         }
         fs::write(self.get_directory().join("more.csv"), text).unwrap();
         self.run_nestgate("shops import more.csv");
@@ -79,7 +86,14 @@ fn pages_show_sites_worst_shops_links_calls_and_events_with_names_as_text() {
     wait_for_rows(browser, &url, &[worst, &["hub-1\trunning"], &["hub-2\trunning"], group]);
     browser.save_screenshot("fleet");
     let rows = browser.list_rows();
-    assert!(rows[1].starts_with("shop-1") && rows[2].starts_with(MARKUP_NAME), "{rows:?}");
+    let worst_rows = &rows[rows.iter().position(|row| row.starts_with("Shop\t")).unwrap()..];
+    assert!(
+        worst_rows[1].starts_with("shop-1") && worst_rows[2].starts_with(MARKUP_NAME),
+        "{rows:?}"
+    );
+    for start in [&format!("{MARKUP_GROUP}\t0\t"), "datacentre\tup", "connector-1\tup"] {
+        assert!(rows.iter().any(|row| row.starts_with(start)), "no {start:?} in {rows:?}");
+    }
     let count_injected = "document.querySelectorAll('img, script').length";
     assert_eq!(browser.evaluate_script(count_injected), 0);
     for (link, heading) in [(MARKUP_GROUP, "Shops"), (MARKUP_NAME, MARKUP_NAME)] {
@@ -115,16 +129,47 @@ fn pages_show_sites_worst_shops_links_calls_and_events_with_names_as_text() {
     }
 }
 
+/// One sample a minute for half of the last day. The link is full for one hour in six.
+fn build_day_of_load(half: usize) -> serde_json::Value {
+    let start_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as usize - 86_400_000;
+    let samples = (half * 720..(half + 1) * 720).map(|minute| {
+        let is_full = minute / 60 % 6 == 3;
+        let kbit = if is_full { 20_000 } else { minute * 37 % 5000 };
+        let load = serde_json::json!({
+            "byte_count": kbit * 7500, "peak_kbit": (2 * kbit).min(20_000), "capacity_kbit": 20_000,
+            "full_ms": if is_full { 60_000 } else { 0 }, "full_after_ms": 0,
+        });
+        let uplinks = [(0, "fiber"), (1, "lte")].map(|(index, kind)| serde_json::json!({ "index": index, "kind": kind, "up": load, "down": load }));
+        let sample = serde_json::json!({ "duration_ms": 60_000, "uplinks": uplinks, "talkers": [] });
+        serde_json::json!({ "unix_ms": start_ms + minute * 60_000, "sample": sample })
+    });
+    serde_json::json!({ "hub": HUB_NAMES[half], "events": [], "load": { "samples": Vec::from_iter(samples) } })
+}
+
 /// First the hubs are real and have full history files. Then servers replace them that answer with
 /// a copy of a real shop's status for every shop.
 #[test]
 #[ignore = "a benchmark"]
-fn pages_are_timed_with_10000_shops() {
-    const SHOP_COUNT: usize = 10_000;
+fn pages_are_timed_with_a_large_fleet() {
+    let shop_count = std::env::var("SHOP_COUNT").map_or(19_980, |it| it.parse().unwrap());
     let mut network = Network::create(PoolRoute::Static(0));
     network.add_shops(
-        (0..SHOP_COUNT).map(|it| (format!("store-{it}"), format!("region-{}", it % 20))),
+        (0..shop_count).map(|it| (format!("store-{it}"), format!("region-{}", it % 20))),
     );
+    let time_command = |network: &Network, command: &str| {
+        let mut times = [(); 5].map(|()| {
+            let started_at = Instant::now();
+            network.internet.run_script(&format!(
+                "cd {}; {command} > /dev/null",
+                network.get_directory().display()
+            ));
+            started_at.elapsed()
+        });
+        times.sort();
+        println!("{command}: median {:.0?}, maximum {:.0?}", times[2], times[4]);
+    };
+    time_command(&network, &format!("{NESTGATE} shops import more.csv"));
+    time_command(&network, &format!("{NESTGATE} shops import more.csv --dry-run"));
     let timestamp = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
     let build_line = |index: usize| {
         let line = serde_json::json!({
@@ -136,7 +181,14 @@ fn pages_are_timed_with_10000_shops() {
     let history: String = (0..(63 << 20) / build_line(100_999).len()).map(build_line).collect();
     let configs = HUB_NAMES.map(|hub| GatewayConfig::load(&network.get_config_path(hub)).unwrap());
     for config in &configs {
-        fs::create_dir_all(&config.state_directory).unwrap();
+        fs::create_dir_all(config.state_directory.join("load")).unwrap();
+        for name in (0..32).flat_map(|shard| [format!("load/{shard}"), format!("load/{shard}.1")]) {
+            fs::write(
+                config.state_directory.join(name),
+                format!("0 {};\n", "A".repeat(125)).repeat(32_000),
+            )
+            .unwrap();
+        }
         for name in ["history.jsonl", "history.1.jsonl"] {
             fs::write(config.state_directory.join(name), &history).unwrap();
         }
@@ -157,14 +209,22 @@ fn pages_are_timed_with_10000_shops() {
         );
     };
     print_times(browser, "shop?name=store-7");
+    let address = configs[0].metrics_address.unwrap();
+    time_command(
+        &network,
+        &format!("curl --noproxy '*' -fsku a:$(cat metrics.token) https://{address}/metrics"),
+    );
 
     let mut snapshot = network.fetch_snapshot(network.find_active_hub("shop-1")).unwrap();
-    let mut tunnels = snapshot.workers.iter().flat_map(|worker| &worker.tunnels);
-    let template = tunnels.find(|tunnel| tunnel.peer == "shop-1" && tunnel.active).unwrap().clone();
+    let tunnels = snapshot.workers.iter().flat_map(|worker| &worker.tunnels);
+    // A worker that the shop has left without notice lists it too.
+    let template = tunnels.filter(|tunnel| tunnel.peer == "shop-1" && tunnel.active);
+    let template =
+        template.min_by_key(|it| it.health.as_ref().map(|it| it.silence_ms)).unwrap().clone();
     snapshot.workers.truncate(1);
     for (hub, config) in configs.iter().enumerate() {
         network.kill_gateway(&config.name);
-        let tunnels = (0..SHOP_COUNT).map(|index| nestgate_node::TunnelStatus {
+        let tunnels = (0..shop_count).map(|index| nestgate_node::TunnelStatus {
             peer: format!("store-{index}"),
             active: index % 2 == hub,
             health: template.health.clone().filter(|_| index % 2 == hub),
@@ -175,19 +235,24 @@ fn pages_are_timed_with_10000_shops() {
         let body = serde_json::to_vec(&snapshot).unwrap();
         let listener =
             network.hubs[hub].enter(|| TcpListener::bind(config.metrics_address.unwrap()));
-        let answer = move |_: &_| Ok(Response::new("application/json", body.clone()));
+        let history = serde_json::to_vec(&build_day_of_load(hub)).unwrap();
+        let answer = move |request: &Request| {
+            Ok(Response::new(
+                "application/json",
+                if request.route == "GET /history" { history.clone() } else { body.clone() },
+            ))
+        };
         let certificate = StatusCertificate::from_token(Some(&network.read_token())).unwrap();
         let tls_config = certificate.map(|it| it.into_server_config().unwrap());
         start_server(Arc::new(listener.unwrap()), None, tls_config, 1, Default::default(), answer)
             .unwrap();
     }
-    wait_for_rows(
-        browser,
-        &url,
-        &[&["region-0\t500\t0\t0\t0\t0\t0\t500"], &["region-1\t500\t0\t0\t0\t0\t0\t500"]],
-    );
+    let row = format!("region-1\t{0}\t0\t0\t0\t0\t0\t{0}", shop_count / 20);
+    wait_for_rows(browser, &url, &[&[&row], &[&row.replace("region-1", "region-0")]]);
     browser.save_screenshot("large-fleet");
-    for path in ["", "shops", "shops?name=99"] {
+    for path in ["", "shops", "shops?name=99", "labels?by=region", "shop?name=store-7"] {
         print_times(browser, path);
     }
+    browser.save_screenshot("day-of-load");
+    time_command(&network, &format!("{NESTGATE} status --fleet operator.toml"));
 }

@@ -93,7 +93,10 @@ impl<State> SessionTable<State> {
         let result = peer.session.send_datagram(now, id, received_at, traffic_class, payload);
         self.calls.record_datagram(now, flow, peer);
         match result {
-            Ok(()) if self.side == Side::Shop => peer.datagrams_expire_at = now + MAX_REALTIME_AGE,
+            Ok(()) if self.side == Side::Shop => {
+                peer.datagrams_expire_at = now + MAX_REALTIME_AGE;
+                self.traffic.record_datagram(flow, true, payload.len());
+            }
             Ok(()) => {}
             Err(_) => self.calls.record_loss(flow),
         }

@@ -48,6 +48,7 @@ impl<State> SessionTable<State> {
     }
 
     pub(crate) fn record_closed_flow(&mut self, record: &FlowRecord) {
+        self.traffic.record_closed_flow(record);
         let key = (record.transport, record.tuple);
         let Some(end) = record.end else { return };
         let is_known = self.payments.has_connection(&key);

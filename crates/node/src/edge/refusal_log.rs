@@ -1,8 +1,7 @@
-//! Logs why flows are refused, at a bounded rate, and the flow table's events.
+//! Logs why flows are refused, at a bounded rate.
 
 use std::time::Duration;
 
-use nestgate_flow::FlowTable;
 use nestgate_proxy::{FlowOpening, Limit};
 use nestgate_wire::Timestamp;
 
@@ -49,11 +48,8 @@ impl RefusalLog {
         }
     }
 
-    /// Logs the number of suppressed lines of each interval that has ended, and the events of `table`.
-    pub(crate) fn advance(&mut self, now: Timestamp, table: &mut FlowTable) {
-        while let Some(event) = table.poll_event() {
-            tracing::debug!(?event, "flow table");
-        }
+    /// Logs the number of suppressed lines of each interval that has ended.
+    pub(crate) fn advance(&mut self, now: Timestamp) {
         self.now = now;
         for entry in self.entries.extract_if(.., |entry| now - entry.logged_at >= LOG_INTERVAL) {
             if entry.suppressed_count > 0 {

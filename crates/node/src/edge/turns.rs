@@ -86,7 +86,8 @@ impl<State> SessionTable<State> {
         if lowest_priority == Priority::Elastic {
             self.release_packets();
             self.calls.handle_timeout(now);
-            self.refusals.advance(now, &mut self.flow_table);
+            self.refusals.advance(now);
+            self.update_traffic(now);
             if now >= self.release_at {
                 self.receive_stage.remove_expired(now);
                 self.release_spare_capacity(now);

@@ -8,8 +8,9 @@ use nestgate_wire::{Class, GatewayId, MAX_PATHS, PolicyVersion, Timestamp};
 use super::peers::HubPeer;
 use super::{Hub, ShopState};
 use crate::health::{REPORT_INTERVAL, RecentCounts};
+use crate::load::{LoadRecorder, LoadSample, PathReading};
 use crate::message::{MAX_WATCHED_CONNECTORS, Message};
-use crate::shop_event::EventBatch;
+use crate::shop_event::{EventBatch, ShopEvent};
 use crate::uplink_log::{MIN_OUTAGE, START_DELAY};
 use crate::{
     DirectedLoss, Fault, HealthLevel, LossCounts, ServiceConnector, ShopHealth, TrafficReport,
@@ -46,6 +47,7 @@ pub(super) struct ShopMonitor {
     service_missing_at: Option<Timestamp>,
     outage_failure_count: u32,
     usage: Vec<UplinkUsage>,
+    load: LoadRecorder,
     /// The packets from the shop on each uplink.
     uplinks: [RecentCounts; MAX_PATHS],
     /// Each connector's recent voice toward the shop, and the update before that report.
@@ -108,7 +110,8 @@ impl ShopMonitor {
     /// Discards a shop that has moved to another hub, so that its return starts from new baselines.
     pub(super) fn clear_state(&mut self) {
         if self.started_at.is_some() {
-            *self = Self { next_event_number: self.next_event_number, ..Self::default() };
+            let load = std::mem::take(&mut self.load).into_finished();
+            *self = Self { next_event_number: self.next_event_number, load, ..Self::default() };
         }
     }
 
@@ -147,6 +150,22 @@ impl Hub {
     pub fn get_site(&self) -> Option<&str> {
         let hubs = self.policy.get_policy()?.hubs();
         hubs.iter().find(|hub| hub.name == self.get_name()).map(|hub| hub.site.as_str())
+    }
+
+    /// Takes the finished samples of the shops' load, each with its shop's name and its end.
+    pub fn take_load_samples(&mut self) -> Vec<(String, Timestamp, LoadSample)> {
+        let mut samples = Vec::new();
+        for (_, shop) in &mut self.shops.peers {
+            let finished = shop.state.monitor.load.take_finished().into_iter();
+            samples.extend(finished.map(|(end, sample)| (shop.name.clone(), end, sample)));
+        }
+        samples
+    }
+
+    /// The samples of the shop with `name` that were not taken yet, and the unfinished one.
+    pub fn list_unstored_load(&self, name: &str) -> Vec<(Timestamp, LoadSample)> {
+        let shops = self.shops.peers.iter().filter(|(_, shop)| shop.name == name);
+        shops.flat_map(|(_, shop)| shop.state.monitor.load.list_samples()).collect()
     }
 
     /// The connectors of each service of the policy in force.
@@ -249,8 +268,12 @@ impl HubPeer<GatewayId, ShopState> {
     pub(super) fn handle_events(&mut self, batch: &EventBatch) {
         let monitor = &mut *self.state.monitor;
         let max_count = monitor.count_event_tokens();
-        monitor.refill_count += UPDATES_PER_EVENT
-            * batch.log_events(&self.name, &mut monitor.next_event_number, max_count);
+        let handle_event = |event, age_ms| match event {
+            ShopEvent::Talkers(talkers) => monitor.load.record_talkers(&talkers),
+            event => event.write_log_line(&self.name, Some(age_ms)),
+        };
+        let count = batch.read_events(&mut monitor.next_event_number, max_count, handle_event);
+        monitor.refill_count += UPDATES_PER_EVENT * count;
         Message::EventReceipt { next_number: monitor.next_event_number }.send(&mut self.tunnel);
     }
 
@@ -266,6 +289,20 @@ impl HubPeer<GatewayId, ShopState> {
                 None => monitor.uplinks[index] = RecentCounts::default(),
             }
         }
+        let readings = std::array::from_fn(|index| {
+            let (uplink, path) = (self.state.query.uplinks[index]?, self.tunnel.get_path(index)?);
+            let (sent, received) = path.get_byte_counts();
+            Some(PathReading {
+                kind: uplink.kind,
+                byte_counts: [received, sent],
+                signal: path.get_signal(now),
+                is_queued_at_shop: monitor
+                    .report
+                    .as_ref()
+                    .is_some_and(|it| it.queued_uplinks[index]),
+            })
+        });
+        monitor.load.record_readings(now, readings);
         let faults = self.list_faults(now);
         let monitor = &mut self.state.monitor;
         if now - *monitor.started_at.get_or_insert(now) >= START_DELAY
@@ -305,6 +342,8 @@ impl HubPeer<GatewayId, ShopState> {
                     .map(|path| path.get_byte_counts())
                     .map_or(0, |(sent, received)| sent + received),
                 is_metered: uplink.metered,
+                is_full: monitor.load.get_state(index).map(|(is_full, _)| is_full),
+                capacity_kbit: monitor.load.get_state(index).map(|(_, capacity)| capacity),
                 usage: monitor.usage.get(index).filter(|it| !it.name.is_empty()).cloned(),
             })
         });

@@ -7,6 +7,7 @@ use nestgate_wire::{Class, GatewayId, Impairment, PolicyVersion, Timestamp};
 use super::Shop;
 use super::hub_link::HubState;
 use crate::health::{REPORT_INTERVAL, RecentCounts, RecentVoice, ReportState};
+use crate::load::QueueSampler;
 use crate::message::Message;
 use crate::shop_event::{EventQueue, ShopEvent};
 use crate::uplink_log::UplinkLog;
@@ -34,6 +35,7 @@ pub(super) struct Reporter {
     counted_tunnel_id: Option<u64>,
     pub(super) events: EventQueue,
     uplink_log: UplinkLog,
+    queues: QueueSampler,
     /// The uplink of each of `PINNED_CLASSES`, by connector.
     pinned_paths: Vec<(GatewayId, [Option<usize>; 2])>,
 }
@@ -92,6 +94,11 @@ impl Shop {
     /// Takes the worst fault of the host, which the shop reports to its hub.
     pub fn set_host_problem(&mut self, problem: Option<crate::HostProblem>) {
         self.reporter.report.host_problem = problem;
+    }
+
+    /// Adds traffic that has passed outside the tunnel to the shop's top talkers.
+    pub fn record_talkers(&mut self, talkers: &[crate::Talker]) {
+        talkers.iter().for_each(|talker| self.sessions.traffic.talkers.record_bytes(*talker));
     }
 
     /// The version in force, if this shop is one of its canaries.
@@ -154,6 +161,19 @@ impl Shop {
         };
         if let Some(tunnel) = &link.dialer.tunnel {
             self.reporter.count_downlinks(now, tunnel);
+            let has_backlog = |path| {
+                self.sessions.peers.iter().any(|(_, it)| {
+                    it.session.has_elastic_backlog(path) || it.session.has_elastic_packets()
+                })
+            };
+            self.reporter.report.queued_uplinks =
+                self.reporter.queues.sample_paths(now, tunnel, has_backlog);
+        }
+        // While no hub confirms events, the talkers must not displace any.
+        if self.reporter.events.is_empty()
+            && let Some(talkers) = self.sessions.traffic.talkers.take_report()
+        {
+            self.reporter.events.push_event(now, ShopEvent::Talkers(talkers));
         }
         while let Some((_, call)) = self.sessions.calls.poll_unreported(now) {
             self.reporter.events.push_event(now, ShopEvent::CallEnded(call));

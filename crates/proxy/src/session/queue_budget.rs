@@ -9,6 +9,13 @@ use crate::routed::RoutedQueue;
 const MIN_QUEUE_BYTES: usize = 70_000;
 
 impl Session {
+    /// Whether datagrams or routed packets of video or bulk wait to be sent.
+    pub fn has_elastic_packets(&self) -> bool {
+        [Class::Video, Class::Bulk].into_iter().any(|class| {
+            self.datagrams.has_queued(class) || !self.routed[class as usize].is_empty()
+        })
+    }
+
     /// Shrinks the queues that a burst has enlarged. Call it every few seconds.
     pub fn release_spare_capacity(&mut self) {
         self.flows.events.release_spare_capacity();

@@ -2,6 +2,8 @@
 
 mod shops;
 
+use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
@@ -17,7 +19,7 @@ use prometheus_client::registry::Registry;
 use super::Snapshot;
 use crate::health::Subject;
 
-type Labels = Vec<(&'static str, String)>;
+type Labels = Vec<(Cow<'static, str>, String)>;
 type Sample = (Labels, f64);
 /// The name of a metric, its help text, and the function that reads its value.
 type Definition<T, Value> = (&'static str, &'static str, fn(&T) -> Value);
@@ -53,6 +55,7 @@ const PATH_SUMS: [Definition<PathStatus, f64>; 4] = [
 pub(super) struct HubFleet {
     pub(super) site: Option<String>,
     pub(super) roster: Option<Arc<Roster>>,
+    pub(super) listings: Arc<BTreeMap<String, super::ShopListing>>,
     /// The names of the enrolled shops that have never connected.
     pub(super) never_connected: Vec<String>,
     /// Each worker's items.
@@ -67,7 +70,7 @@ pub(super) fn encode_metrics(snapshot: &Snapshot, fleet: &HubFleet) -> String {
     metrics.add_health_metrics(snapshot);
     metrics.add_tunnel_metrics(&snapshot.workers);
     metrics.add_traffic_metrics(&snapshot.workers);
-    metrics.add_shop_metrics(&snapshot.workers);
+    metrics.add_shop_metrics(&snapshot.workers, fleet);
     metrics.add_topology_metrics(&snapshot.workers, fleet);
     metrics.add_enrollment_metrics(fleet);
     let mut text = String::new();
@@ -249,6 +252,6 @@ fn add_values(first: f64, second: f64) -> f64 {
     first + second
 }
 
-fn build_label(name: &'static str, value: impl ToString) -> (&'static str, String) {
-    (name, value.to_string())
+fn build_label(name: &'static str, value: impl ToString) -> (Cow<'static, str>, String) {
+    (name.into(), value.to_string())
 }

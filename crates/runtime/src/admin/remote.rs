@@ -1,5 +1,6 @@
 //! A gateway's HTTP interface, for Prometheus and the operator's commands, and its client.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io;
 use std::io::ErrorKind::{InvalidData, UnexpectedEof};
@@ -24,8 +25,9 @@ use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 
 use super::http::{REQUEST_TIMEOUT, Request, Response, read_token, start_server};
 use super::metrics::{HubFleet, encode_metrics};
-use super::{Snapshot, SnapshotSource, TIMEOUT};
+use super::{ShopListing, Snapshot, SnapshotSource, TIMEOUT};
 use crate::handover::{bind_beside_predecessor, inherit_or_open};
+use crate::shop_history::load::read_samples;
 use crate::shop_history::{ShopHistory, read_history};
 
 /// The longest response that the client reads, in bytes: 20,000 shops with four paths each.
@@ -60,6 +62,21 @@ pub fn fetch_shop_history(
     let parameters = [("shop", shop), ("since", &since), ("until", &until)];
     send_request(Method::GET, &format!("{address}/history"), &parameters, token)
         .with_context(|| format!("cannot read the history at the metrics_address {address}"))
+}
+
+/// A hub's copy of the inventory.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct HubListings {
+    /// The enrolled shops, by name.
+    pub shops: BTreeMap<String, ShopListing>,
+    /// The names of those that are known never to have connected.
+    pub never_connected: Vec<String>,
+}
+
+/// Returns the shops that the hub at `address` knows, which it does without the store too.
+pub fn fetch_listings(address: impl Display, token: Option<&str>) -> anyhow::Result<HubListings> {
+    send_request(Method::GET, &format!("{address}/shops"), &[], token)
+        .with_context(|| format!("cannot read the shops' labels at the metrics_address {address}"))
 }
 
 /// Sends `request` to `shop` through the hub at `address`, and returns the shop's responses so far.
@@ -196,11 +213,16 @@ fn handle_request(request: &Request, source: &SnapshotSource) -> io::Result<Resp
             Ok(Response::new(METRICS_TYPE, encode_metrics(&source.collect_snapshot()?, &fleet)))
         }
         "GET /status" => encode_json(&source.collect_snapshot()?),
+        "GET /shops" => {
+            let HubFleet { listings, never_connected, .. } = collect_fleet(source)?;
+            encode_json(&HubListings { shops: (*listings).clone(), never_connected })
+        }
         "GET /history" => {
             let get_time = |name| request.get_parameter(name)?.parse().ok();
             let period = get_time("since").unwrap_or(0)..=get_time("until").unwrap_or(u64::MAX);
-            let history =
-                read_history(&request.get_parameter("shop").unwrap_or_default(), &period)?;
+            let shop = request.get_parameter("shop").unwrap_or_default();
+            let mut history = read_history(&shop, &period)?;
+            history.load = Some(read_samples(&source.workers, &shop, &period)?);
             let hub = first_worker
                 .call_gateway(|it| Some(it.downcast_mut::<Hub>()?.get_name().to_owned()))?;
             encode_json(&ShopHistory { hub: hub.unwrap_or_default(), ..history })
@@ -233,6 +255,7 @@ fn collect_fleet(source: &SnapshotSource) -> io::Result<HubFleet> {
         (fleet.roster, fleet.site) = (roster, site);
         fleet.connectors.extend(connectors);
     }
+    fleet.listings = source.listings.load_listings();
     fleet.never_connected =
         fleet.roster.iter().flat_map(|it| connected_shops.list_never_connected(it)).collect();
     Ok(fleet)

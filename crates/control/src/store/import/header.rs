@@ -27,10 +27,10 @@ const UPLINK_SELECTORS: [&[&str]; 7] = [
     &["fiber", "fibre"],
     &["lte", "4g", "5g", "mobile", "cellular"],
     &["satellite", "sat"],
-    &["uplink_1", "1", "primary", "wan1", "uplink1", "link1"],
-    &["uplink_2", "2", "secondary", "backup", "wan2", "uplink2", "link2"],
-    &["uplink_3", "3", "wan3", "uplink3", "link3"],
-    &["uplink_4", "4", "wan4", "uplink4", "link4"],
+    &["uplink_1", "1", "primary", "uplink1", "link1"],
+    &["uplink_2", "2", "secondary", "backup", "uplink2", "link2"],
+    &["uplink_3", "3", "uplink3", "link3"],
+    &["uplink_4", "4", "uplink4", "link4"],
 ];
 /// The words that add nothing to the header of an uplink's property.
 const FILLER_WORDS: [&str; 8] = ["uplink", "wan", "link", "name", "id", "no", "number", "ref"];
@@ -156,7 +156,7 @@ pub(super) fn split_prefixes(cell: &str) -> impl Iterator<Item = &str> {
 }
 
 /// The label of a header that names a property of an uplink, and at most one uplink.
-fn find_uplink_label(header: &str) -> Option<String> {
+pub(in crate::store) fn find_uplink_label(header: &str) -> Option<String> {
     let (mut property, mut selector) = (None, None);
     for word in list_words(header).iter().filter(|word| !FILLER_WORDS.contains(&word.as_str())) {
         let find_name = |names: &[&[&'static str]], word: &str| {
@@ -168,9 +168,12 @@ fn find_uplink_label(header: &str) -> Option<String> {
             Some(name) => (Some(name), digits),
             None => (None, word.as_str()),
         };
+        // An interface's name, such as "wwan0", is a selector as it is.
+        let is_interface = !letters.is_empty() && !digits.is_empty();
+        let new_selector =
+            find_name(&UPLINK_SELECTORS, selector_word).or(is_interface.then_some(selector_word));
         if new_property.is_some_and(|name| property.replace(name).is_some())
-            || !selector_word.is_empty()
-                && selector.replace(find_name(&UPLINK_SELECTORS, selector_word)?).is_some()
+            || !selector_word.is_empty() && selector.replace(new_selector?.to_owned()).is_some()
         {
             return None;
         }

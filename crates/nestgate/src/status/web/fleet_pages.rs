@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use maud::{Html, html};
+use nestgate_control::store::build_label_name;
 use nestgate_node::HealthLevel;
 use nestgate_policy::{HubEntry, normalize_name};
 use nestgate_runtime::admin::http::Request;
@@ -11,13 +12,13 @@ use nestgate_wire::Role;
 use super::FleetView;
 use super::layout::{build_link, render_level, render_page, render_table};
 use crate::output::join_items;
-use crate::status::fleet::describe_uplink;
+use crate::status::labels::{
+    CARRIER, LEVEL_NAMES, LabelSummary, check_label, has_label, list_label_names,
+    summarize_by_label,
+};
 use crate::status::render::{describe_state, format_counts, format_option, is_reachable};
 use crate::status::{ShopStatus, list_shops};
 
-/// The values of [`ShopStatus::get_level_name`], worst first.
-const LEVEL_NAMES: [&str; 6] =
-    ["offline", "failing", "unknown", "degraded", "never connected", "healthy"];
 const WORST_SHOP_COUNT: usize = 20;
 const SHOPS_PER_PAGE: usize = 200;
 const REFRESH_INTERVAL_S: u32 = 30;
@@ -41,6 +42,7 @@ pub(super) fn render_overview(view: &FleetView) -> Html {
     let mut hubs: Vec<_> = view.sample.fleet.hubs.iter().collect();
     hubs.sort_by_key(|hub| &hub.site);
     let worst = shops.iter().filter(|shop| shop.level != Some(HealthLevel::Healthy));
+    let carriers = summarize_by_label(&shops, CARRIER);
     let content = html! {
         div.counts {
             @for level in LEVEL_NAMES {
@@ -50,6 +52,10 @@ pub(super) fn render_overview(view: &FleetView) -> Html {
                 }
             }
         }
+        @if carriers.iter().any(|it| it.value.is_some()) {
+            h2 { "Carriers" }
+            (render_summaries(CARRIER, &carriers, WORST_SHOP_COUNT))
+        }
         h2 { "Worst shops" }
         (render_shop_table(worst.take(WORST_SHOP_COUNT), "Every shop is healthy."))
         h2 { "Sites" }
@@ -58,6 +64,7 @@ pub(super) fn render_overview(view: &FleetView) -> Html {
             hubs.into_iter().map(|hub| render_hub_row(view, hub, &shops)),
             "The policy has no hub.",
         ))
+        (render_services(view))
         h2 { "Groups" }
         (render_table(
             "Group|Shops|Offline|Failing|Unknown|Degraded|Never connected|Healthy|Releases",
@@ -68,11 +75,11 @@ pub(super) fn render_overview(view: &FleetView) -> Html {
     render_page(view, "Fleet", Some(REFRESH_INTERVAL_S), content)
 }
 
-/// The parameters `name` (a part of it), `group`, `hub` and `health` select shops.
+/// The parameters `name` (a part of it), `group`, `hub`, `health`, and `label` with `value` select shops.
 pub(super) fn render_shop_list(view: &FleetView, request: &Request) -> Html {
-    let keys = ["name", "group", "hub", "health"];
+    let keys = ["name", "group", "hub", "health", "label", "value"];
     let values = keys.map(|key| request.get_parameter(key).unwrap_or_default());
-    let [name, group, hub, level] = &values;
+    let [name, group, hub, level, label, value] = &values;
     let name = normalize_name(name);
     let mut shops = list_shops(&view.sample);
     shops.retain(|shop| {
@@ -80,6 +87,7 @@ pub(super) fn render_shop_list(view: &FleetView, request: &Request) -> Html {
             && (group.is_empty() || shop.is_in_group(group))
             && (hub.is_empty() || shop.hub == Some(hub))
             && (level.is_empty() || shop.get_level_name() == level)
+            && (label.is_empty() || has_label(shop, label, value))
     });
     let filters = keys.into_iter().zip(values.iter().map(String::as_str));
     let filters: Vec<_> = filters.filter(|(_, value)| !value.is_empty()).collect();
@@ -102,6 +110,98 @@ pub(super) fn render_shop_list(view: &FleetView, request: &Request) -> Html {
         ))
     };
     render_page(view, "Shops", None, content)
+}
+
+/// The parameter `by` names the label.
+pub(super) fn render_label_page(view: &FleetView, request: &Request) -> anyhow::Result<Html> {
+    let names = list_label_names(&view.sample.fleet);
+    let default_name = if names.contains(CARRIER) { CARRIER } else { "group" };
+    let name = build_label_name(&request.get_parameter("by").unwrap_or(default_name.to_owned()));
+    check_label(&view.sample.fleet, &name, None)?;
+    let content = html! {
+        p.labels { @for other in names {
+            @if other == name { b { (other) } } @else { a href=(build_link("labels", &[("by", other)])) { (other) } }
+        } }
+        (render_summaries(&name, &summarize_by_label(&list_shops(&view.sample), &name), SHOPS_PER_PAGE))
+    };
+    Ok(render_page(view, "Labels", Some(REFRESH_INTERVAL_S), content))
+}
+
+fn render_summaries(name: &str, summaries: &[LabelSummary<'_>], limit: usize) -> Html {
+    let rows = summaries.iter().take(limit).map(|it| {
+        let filters = [("label", name), ("value", it.value.unwrap_or_default())];
+        html! {
+            td.name { a href=(build_link("shops", &filters)) { (it.value.unwrap_or("(none)")) } }
+            td { (it.uplink_count) }
+            @for (level, count) in [("offline", it.down_count), ("degraded", it.lossy_count), ("degraded", it.full_count)] {
+                td.(select_count_class(level, count)) { (count) }
+            }
+            td { (it.shop_count) }
+            @for level in LEVEL_NAMES {
+                @let link = build_link("shops", &[filters[0], filters[1], ("health", level)]);
+                td { a.(select_count_class(level, it.count_shops(level))) href=(link) { (it.count_shops(level)) } }
+            }
+        }
+    });
+    let header = format!(
+        "{name}|Uplinks|Down|Lossy|Full|Shops|Offline|Failing|Unknown|Degraded|Never connected|Healthy"
+    );
+    html! {
+        (render_table(&header, rows, "No shop is enrolled."))
+        @if summaries.len() > limit { p.note { "The worst " (limit) " of " (summaries.len()) " values." } }
+    }
+}
+
+/// The tables of services and connectors. A connector is up if any hub reaches it.
+fn render_services(view: &FleetView) -> Html {
+    let (fleet, hub_count) = (&view.sample.fleet, view.sample.snapshots.len());
+    let mut legs = BTreeMap::<&str, (BTreeSet<&str>, f64)>::new();
+    for worker in view.sample.snapshots.iter().flat_map(|snapshot| &snapshot.workers) {
+        for tunnel in
+            worker.tunnels.iter().filter(|it| it.peer_role == Role::Connector && is_reachable(it))
+        {
+            let (hubs, rate) = legs.entry(&tunnel.peer).or_default();
+            hubs.insert(&worker.name);
+            *rate += tunnel.paths.iter().map(|path| path.delivery_mbit).sum::<f64>();
+        }
+    }
+    let render_state = |up_count: usize, count: usize| match up_count {
+        0 if hub_count == 0 => html! { td.level.unknown { "unknown" } },
+        0 => html! { td.level.offline { "down" } },
+        _ if up_count < count => html! { td.level.degraded { "degraded" } },
+        _ => html! { td.healthy { "up" } },
+    };
+    let service_rows = fleet.services.iter().map(|service| {
+        let up_count =
+            service.connectors.iter().filter(|it| legs.contains_key(it.as_str())).count();
+        html! {
+            td { (service.name) }
+            (render_state(up_count, service.connectors.len()))
+            td { (up_count) " of " (service.connectors.len()) }
+            td.text { (service.connectors.join(", ")) }
+            td.text { (join_items(&service.prefixes, " ")) }
+        }
+    });
+    let connector_rows = fleet.connectors.iter().map(|connector| {
+        let (up_count, rate) =
+            legs.get(connector.name.as_str()).map_or((0, 0.0), |it| (it.0.len(), it.1));
+        let services = fleet.services.iter().filter(|it| it.connectors.contains(&connector.name));
+        html! {
+            td { (connector.name) }
+            (render_state(up_count, hub_count))
+            td { (format_option(connector.site.as_ref())) }
+            td { (up_count) " of " (hub_count) }
+            td { (format_option(fleet.acknowledgements.get(&connector.name))) }
+            td { (format!("{:.1}", rate.abs())) }
+            td.text { (join_items(services.map(|it| &it.name), ", ")) }
+        }
+    });
+    html! {
+        h2 { "Services" }
+        (render_table("Service|State|Connectors up|Connectors|Prefixes", service_rows, "The policy has no service."))
+        h2 { "Connectors" }
+        (render_table("Connector|State|Site|Hubs that reach it|Policy|Mbit/s from hubs|Services", connector_rows, "The policy has no connector."))
+    }
 }
 
 fn render_hub_row(view: &FleetView, hub: &HubEntry, shops: &[ShopStatus<'_>]) -> Html {
@@ -139,8 +239,6 @@ fn render_shop_table<'a>(
     empty_text: &str,
 ) -> Html {
     let rows = shops.map(|shop| {
-        let uplinks =
-            shop.health.map(|it| join_items(it.uplinks.iter().map(describe_uplink), ", "));
         html! {
             td { a href=(build_link("shop", &[("name", shop.name)])) { (shop.name) } }
             td { (render_level(shop)) }
@@ -149,7 +247,7 @@ fn render_shop_table<'a>(
             td { (format_option(shop.hub)) }
             td { (format_option(shop.get_software_version())) }
             td { (shop.describe_voice_loss()) }
-            td { (format_option(uplinks)) }
+            td.text { (shop.describe_uplinks()) }
         }
     });
     let header = "Shop|Health|Cause|Group|Hub|Release|Voice loss % up/down|Uplinks (RTT, loss)";

@@ -28,6 +28,7 @@ pub(super) fn render_page(
                     strong { "nestgate" }
                     a href="./" { "Fleet" }
                     a href="shops" { "Shops" }
+                    a href="labels" { "Labels" }
                     form action="shops" {
                         input type="search" name="name" placeholder="Find a shop" aria-label="Find a shop";
                     }

@@ -1,7 +1,6 @@
 //! One shop's links, calls and events.
 
 use maud::{Html, html};
-use nestgate_control::store::Identity;
 use nestgate_node::UplinkHealth;
 use nestgate_policy::is_same_name;
 use nestgate_runtime::admin::http::Request;
@@ -9,11 +8,13 @@ use serde_json::Value;
 
 use super::FleetView;
 use super::layout::{build_link, render_level, render_page, render_table};
+use super::load_plot::render_plots;
 use crate::output::join_items;
-use crate::status::fleet::list_plan_cells;
+use crate::status::fleet::{describe_conditions, list_circuit_cells, list_plan_cells};
 use crate::status::history::{
     MergedEvent, combine_moves, fetch_history, format_fields, format_time, parse_time,
 };
+use crate::status::load::{NO_TALKERS_TEXT, list_talker_cells, list_top_talkers};
 use crate::status::render::format_option;
 use crate::status::{ShopStatus, list_shops};
 
@@ -26,18 +27,20 @@ const MIN_ACCEPTABLE_MOS: f64 = 3.6;
 pub(super) fn render_shop(view: &FleetView, request: &Request) -> anyhow::Result<Html> {
     let get_parameter = |name| request.get_parameter(name).filter(|value| !value.is_empty());
     let name = get_parameter("name").unwrap_or_default();
-    let (shop, identity) = match list_shops(&view.sample)
-        .into_iter()
-        .find(|it| is_same_name(it.name, &name))
-    {
-        Some(shop) => (shop, None),
-        None => {
-            let entry = view.sample.fleet.find_inventory_shop(&name)?;
-            let shop =
-                ShopStatus { name: &entry.name, group: Some(&entry.group), ..Default::default() };
-            (shop, Some(entry.identity))
-        }
-    };
+    let (shop, state) =
+        match list_shops(&view.sample).into_iter().find(|it| is_same_name(it.name, &name)) {
+            Some(shop) => (shop, None),
+            None => {
+                let entry = view.sample.fleet.find_inventory_shop(&name)?;
+                let shop = ShopStatus {
+                    name: &entry.name,
+                    group: Some(&entry.group),
+                    labels: Some(&entry.labels),
+                    ..Default::default()
+                };
+                (shop, Some(entry.get_state_name()))
+            }
+        };
     let (since, until) =
         (get_parameter("since").unwrap_or("24h".to_owned()), get_parameter("until"));
     let period = parse_time(&since)?..=until.as_deref().map_or(Ok(u64::MAX), parse_time)?;
@@ -48,14 +51,18 @@ pub(super) fn render_shop(view: &FleetView, request: &Request) -> anyhow::Result
     let report = shop.health.and_then(|health| health.report.as_ref());
     let uplinks = shop.health.map_or(&[][..], |health| &health.uplinks);
     let content = html! {
-        @match identity {
+        @match state {
             None => p { (render_level(&shop)) " " (shop.describe_faults()) },
-            Some(Identity::Revoked) => p { "Its device is revoked." },
+            Some("revoked") => p { "Its device is revoked." },
+            Some("removed") => p { "It was removed from the inventory." },
             Some(_) => p { "It has no enrolled device." },
         }
         dl {
             @if let Some(group) = shop.group {
                 div { dt { "Group" } dd { a href=(build_link("shops", &[("group", group)])) { (group) } } }
+            }
+            @for (label, value) in shop.labels.iter().flat_map(|labels| labels.iter()) {
+                div { dt { (label) } dd { a href=(build_link("shops", &[("label", label), ("value", value)])) { (value) } } }
             }
             @for (term, value) in [
                 ("Hub", format_option(shop.hub)),
@@ -69,8 +76,8 @@ pub(super) fn render_shop(view: &FleetView, request: &Request) -> anyhow::Result
         }
         h2 { "Links" }
         (render_table(
-            "Uplink|Kind|State|RTT ms|Loss % up/down|MB through this hub|Metered|MB this month|Budget MB|Shed for the budget",
-            uplinks.iter().map(render_uplink_row),
+            "Uplink|Kind|State|RTT ms|Loss % up/down|Capacity Mbit/s up/down|Carrier|Circuit|MB through this hub|Metered|MB this month|Budget MB|Shed for the budget",
+            uplinks.iter().map(|uplink| render_uplink_row(&shop, uplink)),
             "No hub has a tunnel to this shop.",
         ))
         h2 { "Period" }
@@ -81,8 +88,16 @@ pub(super) fn render_shop(view: &FleetView, request: &Request) -> anyhow::Result
             button { "Show" }
             span.note { " An age such as 2h, or UTC such as 2027-01-08 18:00" }
         }
-        @for warning in &history.warnings { p.note { (warning) } }
+        @for warning in history.warnings.iter().chain(&history.load_warnings) { p.note { (warning) } }
         @for error in &history.errors { p.error { (format!("{error:#}")) } }
+        h2 { "Load" }
+        (render_plots(&history.samples, &period))
+        h2 { "Top talkers" }
+        (render_table(
+            "Device|Remote|Port|MB up|MB down",
+            list_top_talkers(&history.samples).iter().map(|it| html! { @for cell in list_talker_cells(it) { td { (cell) } } }),
+            NO_TALKERS_TEXT,
+        ))
         h2 { "Calls" }
         (render_rows(
             "Ended (UTC)|Direction|Opener|Destination|Duration s|Loss %|Mean RTT ms|Max RTT ms|Uplinks|MOS|Worst 5 s",
@@ -109,17 +124,18 @@ fn render_rows(
     }
 }
 
-fn render_uplink_row(uplink: &UplinkHealth) -> Html {
+fn render_uplink_row(shop: &ShopStatus<'_>, uplink: &UplinkHealth) -> Html {
     html! {
         @let [name, kind, plan @ ..] = list_plan_cells(uplink);
         td { (name) }
         td { (kind) }
         @if uplink.is_up {
-            td.healthy { "up" @if uplink.transport == nestgate_wire::Transport::Tcp { " over tcp" } }
+            td.healthy { "up" (describe_conditions(uplink)) }
             td { (format!("{:.1}", uplink.rtt_ms)) } td { (uplink.loss) }
         } @else {
             td.level.offline colspan="3" { "down" }
         }
+        @for cell in list_circuit_cells(shop, uplink) { td { (cell) } }
         td { (format!("{:.1}", uplink.byte_count as f64 / 1e6)) }
         @for cell in plan { td { (cell) } }
         td { (join_items(&uplink.shed_classes, ", ")) }

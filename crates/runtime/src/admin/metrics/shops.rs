@@ -1,11 +1,17 @@
 //! The series that a hub exports for each of its active shops, which Prometheus cannot reach
-//! behind NAT: seven per shop, and up to seven per uplink. It exports one more for each enrolled shop.
+//! behind NAT: seven per shop, and up to eleven per uplink. It exports one more for each enrolled shop.
+
+use std::collections::{HashMap, HashSet};
+use std::fmt::Write;
 
 use nestgate_node::{HealthLevel, ShopHealth, Status, TrafficReport, UplinkHealth};
 use nestgate_wire::{PathState, Role, Transport};
 
 use super::{Definition, HubFleet, Labels, Metrics, build_label};
+use crate::admin::find_uplink_label;
 
+/// A label with more distinct values, such as an address, groups nothing, and is not exported.
+const MAX_LABEL_VALUE_COUNT: usize = 256;
 const SHOP_COUNTERS: [Definition<TrafficReport, u64>; 2] = [
     ("shop_failed_payments", "Payment connections that failed", |it| it.failed_payment_count),
     ("shop_voice_datagrams", "Voice datagrams from the shop's LAN", |it| it.voice_datagram_count),
@@ -31,8 +37,14 @@ impl Metrics {
     /// Every hub lists every shop, so an offline shop has a series for as long as any hub runs.
     pub(super) fn add_enrollment_metrics(&mut self, fleet: &HubFleet) {
         let Some(roster) = &fleet.roster else { return };
+        let names = list_exported_labels(fleet);
         let shops = roster.iter().map(|shop| {
-            (vec![build_label("shop", &shop.name), build_label("group", &shop.group)], 1.0)
+            let labels = fleet.listings.get(&shop.name).into_iter().flat_map(|it| it.labels.iter());
+            let labels = labels.filter_map(|(name, value)| {
+                Some((names.get(name)?.clone().into(), value.to_owned()))
+            });
+            let own_labels = [build_label("shop", &shop.name), build_label("group", &shop.group)];
+            (own_labels.into_iter().chain(labels).collect(), 1.0)
         });
         self.add_gauge("shop_enrolled", "A shop that has a key in the inventory", f64::max, shops);
         let shops = fleet.never_connected.iter().map(|name| (vec![build_label("shop", name)], 1.0));
@@ -44,7 +56,7 @@ impl Metrics {
         );
     }
 
-    pub(super) fn add_shop_metrics(&mut self, workers: &[Status]) {
+    pub(super) fn add_shop_metrics(&mut self, workers: &[Status], fleet: &HubFleet) {
         let tunnels = workers.iter().flat_map(|worker| &worker.tunnels);
         let standbys = tunnels.clone().filter(|it| {
             it.peer_role == Role::Shop
@@ -127,10 +139,14 @@ impl Metrics {
             );
         }
         let uplinks = shops.iter().flat_map(|(labels, health)| {
-            health.uplinks.iter().map(|uplink| {
+            let listing = fleet.listings.get(&labels[0].1);
+            health.uplinks.iter().map(move |uplink| {
+                let carrier =
+                    listing.and_then(|it| find_uplink_label(&it.labels, "carrier", health, uplink));
                 let own_labels =
                     [build_label("uplink", uplink.index), build_label("kind", uplink.kind)];
-                ([&labels[..], &own_labels].concat(), uplink)
+                let labels = labels.iter().cloned().chain(own_labels);
+                (Vec::from_iter(labels.chain(carrier.map(|it| build_label("carrier", it)))), uplink)
             })
         });
         for (name, help, read_value) in UPLINK_GAUGES {
@@ -138,7 +154,47 @@ impl Metrics {
                 uplinks.clone().filter_map(|(labels, it)| Some((labels, read_value(it)?)));
             self.add_gauge(name, help, f64::max, samples);
         }
+        let directions = uplinks.clone().flat_map(|(labels, uplink)| {
+            let states = ["up", "down"].into_iter().zip(uplink.is_full).zip(uplink.capacity_kbit);
+            states.filter_map(move |((direction, is_full), capacity_kbit)| {
+                let capacity = f64::from(capacity_kbit?) * 1e3;
+                Some((
+                    [&labels[..], &[build_label("direction", direction)]].concat(),
+                    capacity,
+                    is_full,
+                ))
+            })
+        });
+        let capacities = directions.clone().map(|(labels, capacity, _)| (labels, capacity));
+        self.add_gauge(
+            "shop_uplink_capacity_bits_per_second",
+            "Rate when it was last full",
+            f64::max,
+            capacities,
+        );
+        let states = directions.map(|(labels, _, is_full)| (labels, f64::from(is_full)));
+        self.add_gauge("shop_uplink_full", "Whether it has a standing queue", f64::max, states);
         let bytes = uplinks.map(|(labels, uplink)| (labels, uplink.byte_count as f64));
         self.add_counter("shop_uplink_bytes", "IP bytes in both directions", bytes);
     }
+}
+
+/// The Prometheus name of each label that is exported. That has only ASCII letters, digits and `_`.
+fn list_exported_labels(fleet: &HubFleet) -> HashMap<&str, String> {
+    let mut values = HashMap::<_, HashSet<_>>::new();
+    for (name, value) in fleet.listings.values().flat_map(|listing| listing.labels.iter()) {
+        values.entry(name).or_default().insert(value);
+    }
+    values.retain(|_, values| values.len() <= MAX_LABEL_VALUE_COUNT);
+    // No label's name has two `_` in a row, so the escaped names are distinct.
+    let escape_name = |name: &str| {
+        name.chars().fold("label_".to_owned(), |mut text, character| {
+            match character.is_ascii() {
+                true => text.push(character),
+                false => _ = write!(text, "__{:x}_", u32::from(character)),
+            }
+            text
+        })
+    };
+    values.into_keys().map(|name| (name, escape_name(name))).collect()
 }
