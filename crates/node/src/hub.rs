@@ -443,17 +443,16 @@ impl Gateway for Hub {
 
     fn poll_early_transmit(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let has_full_batch = |path: &Path| path.count_queued_bytes() >= FULL_BATCH_BYTES;
-        self.shops.poll_transmit(now, buffer).or_else(|| {
-            let mut legs = self.connectors.table.peers.iter_mut().map(|(_, leg)| &mut leg.tunnel);
-            let batch = legs.find_map(|leg| {
-                if leg.get_path(0).is_some_and(has_full_batch) {
-                    leg.poll_transmit(now, buffer)
-                } else {
-                    leg.poll_urgent_transmit(now, buffer)
-                }
-            });
-            batch.map(Into::into)
-        })
+        // Legs come first, because an empty `buffer` takes their batches without a copy.
+        let mut legs = self.connectors.table.peers.iter_mut().map(|(_, leg)| &mut leg.tunnel);
+        let batch = legs.find_map(|leg| {
+            if leg.get_path(0).is_some_and(has_full_batch) {
+                leg.poll_transmit(now, buffer)
+            } else {
+                leg.poll_urgent_transmit(now, buffer)
+            }
+        });
+        batch.map(Into::into).or_else(|| self.shops.poll_transmit(now, buffer))
     }
 
     fn list_tcp_addresses(&self) -> Vec<PathAddress> {

@@ -4,14 +4,15 @@
 use std::time::Duration;
 
 use nestgate_wire::frame::RELAY_OVERHEAD;
-use nestgate_wire::{Class, GatewayId, MAX_PATHS, PathSignal, Timestamp, prefetch_value};
+use nestgate_wire::{Class, GatewayId, MAX_PATHS, PathSignal, Timestamp};
+use smallvec::SmallVec;
 
 /// A session claims a share of a path for this long after it sent video or bulk on it.
 const CLAIM_DURATION: Duration = Duration::from_secs(1);
 
 /// The connectors that have a session with one shop.
 #[derive(Default)]
-pub(crate) struct PathShares(Vec<Share>);
+pub(crate) struct PathShares(SmallVec<[Share; 1]>);
 
 struct Share {
     connector: GatewayId,
@@ -32,10 +33,6 @@ impl PathShares {
                 });
             }
         }
-    }
-
-    pub(crate) fn prefetch_state(&self) {
-        prefetch_value(&self.0[..]);
     }
 
     pub(crate) fn record_packet(

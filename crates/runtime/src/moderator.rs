@@ -39,6 +39,7 @@ const BATCH_TIME: Ramp =
     Ramp { utilization: 0.4..0.9, time: Duration::ZERO..Duration::from_millis(8) };
 /// A worker's utilization counts once for this many of its shops, and at most `MAX_UTILIZATION_FACTOR`
 /// times. A shared worker thus batches early, and a cheaper one no less (`journal/hub-fast-path.md`).
+/// With fewer shops its cycle stays short, because that is a part of a fast flow's round trip.
 const SHOPS_PER_FACTOR: f64 = 16.0;
 const MAX_UTILIZATION_FACTOR: f64 = 4.0;
 /// For this long after [`WakeupModerator::record_fast_stream`], the cycle has its least length.
@@ -75,8 +76,8 @@ pub struct WakeupModerator {
     slice_end: Timestamp,
     /// The fraction of a core that the CPU quota leaves to the worker.
     core_fraction: f64,
-    /// See [`SHOPS_PER_FACTOR`].
-    utilization_factor: f64,
+    /// See [`SHOPS_PER_FACTOR`]. It is below 1 on a hub or a connector with few shops.
+    shop_factor: f64,
     /// Under that quota, the CPU time of urgent work since video and bulk were last admitted.
     urgent_time: Duration,
     /// The budget that this time has earned them for the present iteration.
@@ -95,7 +96,7 @@ impl WakeupModerator {
             admitted_at: now,
             slice_end: now,
             core_fraction: 1.0,
-            utilization_factor: 1.0,
+            shop_factor: 1.0,
             urgent_time: Duration::ZERO,
             earned_time: Duration::ZERO,
         }
@@ -130,8 +131,8 @@ impl WakeupModerator {
 
     /// Takes [`Gateway::count_shops`](nestgate_node::Gateway::count_shops).
     pub(crate) fn set_shop_count(&mut self, shop_count: usize) {
-        self.utilization_factor =
-            (shop_count as f64 / SHOPS_PER_FACTOR).clamp(1.0, MAX_UTILIZATION_FACTOR);
+        let factor = (shop_count as f64 / SHOPS_PER_FACTOR).min(MAX_UTILIZATION_FACTOR);
+        self.shop_factor = if shop_count == 0 { 1.0 } else { factor };
     }
 
     /// Takes the process's CPU quota, in cores.
@@ -179,7 +180,7 @@ impl WakeupModerator {
 
     /// See [`Edge::set_batch_time`](nestgate_node::Edge::set_batch_time).
     pub fn get_batch_time(&self) -> Duration {
-        BATCH_TIME.get_time(self.get_utilization())
+        BATCH_TIME.get_time(self.get_utilization() * self.shop_factor.max(1.0))
     }
 
     /// Sleeps outside epoll, so that arriving packets cause no wake-up. Returns whether the time
@@ -202,16 +203,16 @@ impl WakeupModerator {
         if self.started_at < self.fast_stream_until {
             return CYCLE_LENGTH.time.start;
         }
-        CYCLE_LENGTH.get_time(self.get_utilization())
+        CYCLE_LENGTH.get_time(self.get_utilization() * self.shop_factor)
     }
 
     fn get_loaded_length(&self) -> Duration {
-        CYCLE_LENGTH.get_time(self.get_utilization()) + MAX_LOADED_WAIT
+        CYCLE_LENGTH.get_time(self.get_utilization() * self.shop_factor) + MAX_LOADED_WAIT
     }
 
     fn get_utilization(&self) -> f64 {
         let fraction = self.average_work.div_duration_f64(self.average_length.max(MIN_SLEEP));
-        fraction * self.utilization_factor / self.core_fraction
+        fraction / self.core_fraction
     }
 }
 
@@ -252,6 +253,10 @@ mod tests {
             moderator.get_length().as_micros().next_multiple_of(10)
         });
         assert_eq!(cycles, [150, 150, 600, 1500, 1500]);
+        moderator.average_work = moderator.average_length;
+        moderator.set_shop_count(2);
+        assert_eq!(moderator.get_length(), CYCLE_LENGTH.time.start);
+        assert_eq!(moderator.get_batch_time(), BATCH_TIME.time.end);
     }
 
     #[test]

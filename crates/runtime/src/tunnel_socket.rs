@@ -198,9 +198,7 @@ impl TunnelSockets {
             }
             if priority == Priority::Elastic as usize {
                 // Bulk leaves while its bytes are in the cache.
-                self.queue_batches(registry, |now, buffer| {
-                    gateway.poll_early_transmit(now, buffer)
-                });
+                self.transmit_early(gateway, registry);
             }
         }
     }
@@ -340,6 +338,14 @@ impl Endpoint {
             let socket = self.create_socket(family)?;
             bind_urgent_socket(&socket, &elastic).map(|()| socket)
         })?;
+        if *port != 0 {
+            let sender = self.create_socket(family)?;
+            sender.set_reuse_port(true)?;
+            sender.bind(&elastic.local_addr()?)?;
+            nestgate_control::bypass::exempt_socket(&sender)?;
+            let source = Source::Tunnel(self.index * 2 + Priority::Elastic as usize);
+            self.queues[Priority::Elastic as usize].set_sender(registry, source, sender)?;
+        }
         self.hop_limit =
             if family.is_ipv4() { elastic.ttl_v4() } else { elastic.unicast_hops_v6() }? as u8;
         // The socket that sends is set last, because it marks the endpoint as open.
@@ -357,7 +363,7 @@ impl Endpoint {
     }
 
     fn get_send_socket(&self) -> Option<&Socket> {
-        self.queues[Priority::Elastic as usize].socket.as_deref()
+        self.queues[Priority::Elastic as usize].get_send_socket()
     }
 
     fn add_hop_limit<'a>(&self, message: Message<'a>) -> Message<'a> {

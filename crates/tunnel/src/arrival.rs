@@ -3,10 +3,10 @@
 //! Both priorities share a path's sequence numbers, so an urgent packet that is read first leaves a
 //! gap. The gap is loss only once everything that arrived before that packet has been read.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use nestgate_wire::Timestamp;
+use smallvec::SmallVec;
 
 /// The most open gaps: one per urgent batch of a busy leg, for 50 ms. Beyond it, the oldest counts
 /// as loss until its packets are read.
@@ -31,7 +31,8 @@ impl From<Timestamp> for Arrival {
 /// The missing packets of one path that may not have been read yet.
 #[derive(Default)]
 pub(crate) struct OpenGaps {
-    gaps: VecDeque<Gap>,
+    /// Oldest first. On an uplink, each voice packet opens one for about a millisecond.
+    gaps: SmallVec<[Gap; 2]>,
 }
 
 struct Gap {
@@ -45,6 +46,9 @@ impl OpenGaps {
     /// Records a new `sequence` on a path whose highest one was `highest`.
     pub(crate) fn record_packet(&mut self, highest: u64, sequence: u64, arrival: Arrival) {
         while self.pop_lost_gap(arrival).is_some() {}
+        if self.gaps.is_empty() {
+            self.gaps.shrink_to_fit();
+        }
         if sequence < highest {
             let position = self.gaps.partition_point(|gap| gap.sequences.end <= sequence);
             if let Some(gap) = self.gaps.get_mut(position)
@@ -57,18 +61,19 @@ impl OpenGaps {
             }
         } else if sequence > highest + 1 && arrival.time > arrival.complete_until {
             if self.gaps.len() == MAX_GAP_COUNT {
-                self.gaps.pop_front();
+                self.gaps.remove(0);
             }
             let missing_count = (sequence - highest - 1) as u32;
             let sequences = highest + 1..sequence;
-            self.gaps.push_back(Gap { sequences, missing_count, found_at: arrival.time });
+            self.gaps.push(Gap { sequences, missing_count, found_at: arrival.time });
         }
     }
 
     /// Removes the oldest gap if its packets would have been read before `arrival`. Returns their
     /// count, and the sequence number after the gap.
     pub(crate) fn pop_lost_gap(&mut self, arrival: Arrival) -> Option<(u32, u64)> {
-        let gap = self.gaps.pop_front_if(|gap| gap.found_at < arrival.complete_until)?;
+        self.gaps.first().filter(|gap| gap.found_at < arrival.complete_until)?;
+        let gap = self.gaps.remove(0);
         Some((gap.missing_count, gap.sequences.end))
     }
 

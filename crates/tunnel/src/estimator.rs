@@ -154,6 +154,11 @@ impl Estimator {
         (-(now.as_secs_f64() + offset)).rem_euclid(PROBE_RTT_PERIOD.as_secs_f64()) as f32
     }
 
+    /// When the newest packet that the peer has read in order was sent.
+    pub(crate) fn get_reported_time(&self) -> Timestamp {
+        self.reported_at
+    }
+
     pub(crate) fn get_base_rtt(&self) -> f64 {
         self.base_rtt
     }

@@ -12,7 +12,7 @@ use nestgate_wire::{
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
 
-use crate::cipher::PacketKey;
+use crate::cipher::{CipherSuite, PacketKey};
 
 const NOISE_PATTERN: &str = "Noise_IK_25519_AESGCM_SHA256";
 const PROLOGUE: &[u8] = b"nestgate outer tunnel";
@@ -41,6 +41,8 @@ pub struct HandshakeParameters {
     pub worker_count: u16,
     /// Whether the sender's CPU has AES instructions.
     pub has_aes: bool,
+    /// Whether the sender, unlike release 0.2.1, has a cheaper cipher for partly encrypted packets.
+    pub has_header_cipher: bool,
 }
 
 /// The result of a handshake.
@@ -194,8 +196,16 @@ fn split_keys(
 ) -> SessionKeys {
     let (first, second) = state.dangerously_get_raw_split();
     let (send, receive) = if state.is_initiator() { (first, second) } else { (second, first) };
-    let use_aes = local.has_aes && remote.has_aes;
-    let (send, receive) = (PacketKey::new(&send, use_aes), PacketKey::new(&receive, use_aes));
+    let is_leg = local.role != Role::Shop && remote.role != Role::Shop;
+    let suite = match (
+        local.has_aes && remote.has_aes,
+        local.has_header_cipher && remote.has_header_cipher,
+    ) {
+        (false, _) => CipherSuite::ChaCha,
+        (true, true) if is_leg => CipherSuite::AesWithHeaderCipher,
+        (true, _) => CipherSuite::Aes,
+    };
+    let (send, receive) = (PacketKey::new(&send, suite), PacketKey::new(&receive, suite));
     SessionKeys { local, remote, send, receive }
 }
 
@@ -216,6 +226,7 @@ mod tests {
         worker_index: u16::MAX,
         worker_count: u16::MAX,
         has_aes: true,
+        has_header_cipher: true,
     };
 
     #[test]

@@ -9,6 +9,7 @@ mod cipher;
 mod estimator;
 mod fragment;
 mod handshake;
+mod header_cipher;
 mod kind;
 mod liveness;
 mod mtu;
@@ -19,6 +20,7 @@ mod receiver;
 mod replay;
 mod segmentation;
 mod selector;
+mod train;
 mod tunnel;
 
 pub use address::{PathAddress, PathTransport};

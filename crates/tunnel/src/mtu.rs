@@ -162,7 +162,14 @@ impl MtuSearch {
     /// Takes the largest size in a report. If large packets stay unreported for over a timeout while
     /// small ones pass, the confirmed size is tested again. For packets under three quarters of
     /// that size, which can be rare, it must happen twice.
-    pub(crate) fn handle_feedback(&mut self, now: Timestamp, max_size: usize, timeout: Duration) {
+    ///
+    /// The peer has read what was sent until `reported_at`. Later packets may wait in its host.
+    pub(crate) fn handle_feedback(
+        &mut self,
+        now: Timestamp,
+        max_size: usize,
+        (reported_at, timeout): (Timestamp, Duration),
+    ) {
         if let Some(Probe { size, .. }) = self.probe.take_if(|probe| max_size >= probe.size) {
             self.confirmed = self.confirmed.max(size);
             self.is_suspect = false;
@@ -178,7 +185,9 @@ impl MtuSearch {
         {
             unconfirmed.sent_count = 0;
         }
-        let missing = self.unconfirmed.take_if(|it| now - it.first_sent_at > timeout * 5 / 4);
+        let missing = self.unconfirmed.take_if(|it| {
+            now - it.first_sent_at > timeout * 5 / 4 && reported_at >= it.first_sent_at
+        });
         // A packet from before a fall of the MTU says nothing about the present size.
         if let Some(UnconfirmedPackets { max_size: size, sent_count, .. }) = missing
             && size <= self.confirmed
@@ -248,7 +257,11 @@ mod tests {
             search.record_sent(*now, size);
             *now += TIMEOUT;
             let sizes = [size, 100].into_iter().chain(probe);
-            search.handle_feedback(*now, sizes.filter(|&it| it <= limit).max().unwrap(), TIMEOUT);
+            search.handle_feedback(
+                *now,
+                sizes.filter(|&it| it <= limit).max().unwrap(),
+                (*now, TIMEOUT),
+            );
             probe
         });
         probes.count()
@@ -271,7 +284,11 @@ mod tests {
             search.poll_probe(Timestamp::ZERO + count * TIMEOUT, TIMEOUT, false);
             search.get_size()
         });
-        search.handle_feedback(Timestamp::ZERO + 2 * TIMEOUT, BASE_SIZE, TIMEOUT);
+        search.handle_feedback(
+            Timestamp::ZERO + 2 * TIMEOUT,
+            BASE_SIZE,
+            (Timestamp::ZERO, TIMEOUT),
+        );
         assert_eq!((sizes, search.get_size()), ([BASE_SIZE, SAFE_SIZE], BASE_SIZE));
     }
 
@@ -281,11 +298,27 @@ mod tests {
             [(31, 100, BASE_SIZE), (32, 100, SAFE_SIZE), (32, 1100, BASE_SIZE)]
         {
             let mut search = MtuSearch::new(BASE_SIZE);
-            search.handle_feedback(Timestamp::ZERO, BASE_SIZE, TIMEOUT);
+            search.handle_feedback(Timestamp::ZERO, BASE_SIZE, (Timestamp::ZERO, TIMEOUT));
             (0..sent_count).for_each(|_| search.record_sent(Timestamp::ZERO, BASE_SIZE));
-            search.handle_feedback(Timestamp::ZERO + 2 * TIMEOUT, reported_size, TIMEOUT);
+            search.handle_feedback(
+                Timestamp::ZERO + 2 * TIMEOUT,
+                reported_size,
+                (Timestamp::ZERO, TIMEOUT),
+            );
             assert_eq!(search.get_size(), expected);
         }
+    }
+
+    #[test]
+    fn packets_that_wait_in_the_peers_host_do_not_lower_the_size() {
+        let (mut search, sent_at) = (MtuSearch::new(BASE_SIZE), Timestamp::ZERO + TIMEOUT);
+        search.handle_feedback(sent_at, BASE_SIZE, (sent_at, TIMEOUT));
+        (0..100).for_each(|_| search.record_sent(sent_at, BASE_SIZE));
+        let sizes = [Timestamp::ZERO, sent_at + TIMEOUT].map(|reported_at| {
+            search.handle_feedback(sent_at + 4 * TIMEOUT, SAFE_SIZE, (reported_at, TIMEOUT));
+            search.get_size()
+        });
+        assert_eq!(sizes, [BASE_SIZE, SAFE_SIZE]);
     }
 
     #[test]

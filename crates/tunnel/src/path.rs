@@ -7,7 +7,7 @@ mod validation;
 use std::time::Duration;
 
 use nestgate_wire::frame::{Feedback, Frame, RELAY_HEADER_LENGTH, RelayHeader, Token};
-use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, Packet, Priority};
+use nestgate_wire::packet::{DATA_OVERHEAD, DataHeader, Priority, TAG_LENGTH};
 use nestgate_wire::{DropCause, PathSignal, Timestamp, prefetch_span};
 
 use self::validation::{CHALLENGE_SIZE, Validation};
@@ -24,6 +24,7 @@ use crate::queue::{ClassQueues, FrameClass};
 use crate::receiver::FeedbackCollector;
 use crate::replay::{ReplayWindow, expand_counter};
 use crate::segmentation::SegmentationMonitor;
+use crate::train::Train;
 
 /// The peer counts a new gap as unread, and subtracts it from the packets that arrive later. Beyond
 /// this many, those count as part of an outage. Their loss would lower the rate to its minimum, at
@@ -58,16 +59,6 @@ pub struct Batch {
     pub length: usize,
     /// The size of each packet but the last.
     pub segment_size: usize,
-}
-
-/// The flags of a data packet.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum PacketKind {
-    Urgent,
-    Elastic,
-    /// An elastic packet with one inner packet, which QUIC has encrypted and authenticated. On an
-    /// uplink, a second layer also hides that it is QUIC.
-    PartlyEncrypted,
 }
 
 /// One path of a tunnel. Its fields are in three ranges, which receiving, sending and feedback use.
@@ -327,7 +318,12 @@ impl Path {
             (FrameClass::Ack, _) => now + MAX_BACKBONE_ACK_WAIT,
             _ => Timestamp::ZERO,
         });
-        self.queues.push(class, &Frame::Relay(header, packet), self.get_frame_capacity())
+        let capacity = self.get_frame_capacity();
+        if self.segmentation.can_batch() {
+            self.queues.push_batched_relay(header, packet, capacity)
+        } else {
+            self.queues.push(class, &Frame::Relay(header, packet), capacity)
+        }
     }
 
     pub(crate) fn get_sampled_signal(&self, now: Timestamp) -> PathSignal {
@@ -527,7 +523,8 @@ impl Path {
         let rtt = self.estimator.get_rtt_bound().unwrap_or_default();
         self.liveness.record_peer_pause(now, Duration::from_millis(feedback.late_millis.into()));
         self.liveness.record_progress(now, sequence, rtt, self.estimator.get_jitter_margin());
-        self.mtu.handle_feedback(now, feedback.max_size.into(), self.liveness.get_timeout());
+        let times = (self.estimator.get_reported_time(), self.liveness.get_timeout());
+        self.mtu.handle_feedback(now, feedback.max_size.into(), times);
         self.update_check_time();
         true
     }
@@ -589,14 +586,9 @@ impl Path {
         buffer: &mut Vec<u8>,
     ) -> Option<Batch> {
         if let Some(token) = self.validation.as_mut().and_then(|it| it.poll_challenge()) {
-            self.write_packet(
-                now,
-                keys,
-                CHALLENGE_SIZE,
-                PacketKind::Urgent,
-                buffer,
-                |_, buffer| Frame::Challenge(token).encode(buffer),
-            );
+            self.write_packet(now, keys, CHALLENGE_SIZE, Priority::Urgent, buffer, |_, buffer| {
+                Frame::Challenge(token).encode(buffer)
+            });
             let (address, length) = (self.address, CHALLENGE_SIZE);
             return Some(Batch { address, length, segment_size: length });
         }
@@ -633,7 +625,7 @@ impl Path {
         let segment_size = if now < self.send_at[priority as usize] {
             let size = self.probe_size.take_if(|_| priority == Priority::Urgent)?;
             let frames = |_: &mut ClassQueues, buffer: &mut Vec<u8>| Frame::Ping.encode(buffer);
-            self.write_packet(now, keys, size, PacketKind::Urgent, buffer, frames);
+            self.write_packet(now, keys, size, Priority::Urgent, buffer, frames);
             self.mtu.record_sent_probe(self.sent_sequence, size);
             size
         } else {
@@ -650,35 +642,62 @@ impl Path {
         keys: &SessionKeys,
         buffer: &mut Vec<u8>,
     ) -> usize {
+        let first_sequence = self.sent_sequence + 1;
+        let segment_size = match self.queues.pop_train(priority) {
+            Some(train) => self.write_train(now, keys, train, buffer),
+            None => self.write_planned_packets(now, priority, keys, buffer),
+        };
+        if self.is_eliciting || priority == Priority::Elastic {
+            self.liveness.record_sent(now, first_sequence);
+            self.mtu.record_sent(now, segment_size);
+            self.update_check_time();
+        }
+        let packet_count = self.sent_sequence + 1 - first_sequence;
+        self.segmentation.record_batch(self.sent_sequence, packet_count as usize);
+        self.is_eliciting &= self.queues.has_frames(Priority::Urgent);
+        segment_size
+    }
+
+    /// QUIC has encrypted and authenticated the inner packets. On an uplink, a second layer also hides
+    /// that they are QUIC; a leg does without.
+    fn write_train(
+        &mut self,
+        now: Timestamp,
+        keys: &SessionKeys,
+        mut train: Train,
+        buffer: &mut Vec<u8>,
+    ) -> usize {
+        for (packet, has_one_frame) in train.iter_packets_mut() {
+            let header = self.record_sent_packet(keys, Priority::Elastic, packet.len());
+            let header = DataHeader { is_partly_encrypted: has_one_frame, ..header };
+            keys.send.seal(header, self.sent_sequence, now, packet);
+        }
+        let segment_size = train.get_segment_size();
+        train.move_packets(buffer);
+        segment_size
+    }
+
+    fn write_planned_packets(
+        &mut self,
+        now: Timestamp,
+        priority: Priority,
+        keys: &SessionKeys,
+        buffer: &mut Vec<u8>,
+    ) -> usize {
         let max_padding = match self.kind {
             TunnelKind::Uplinks => MAX_UPLINK_PADDING,
             TunnelKind::Backbone | TunnelKind::Pool => usize::MAX,
         };
         let max_padding = self.segmentation.can_batch().then_some(max_padding);
         let plan = self.queues.plan_batch(priority, self.get_frame_capacity(), max_padding);
-        let segment_size = plan.longest + DATA_OVERHEAD;
-        if self.is_eliciting || priority == Priority::Elastic {
-            self.liveness.record_sent(now, self.sent_sequence + 1);
-            self.mtu.record_sent(now, segment_size);
-            self.update_check_time();
-        }
-        let lengths = plan.get_lengths();
+        let (segment_size, lengths) = (plan.longest + DATA_OVERHEAD, plan.get_lengths());
         for (index, length) in lengths.iter().copied().map(usize::from).enumerate() {
             let size =
                 if index + 1 < lengths.len() { segment_size } else { length + DATA_OVERHEAD };
-            let kind = match (priority, self.kind) {
-                (Priority::Urgent, _) => PacketKind::Urgent,
-                (_, TunnelKind::Backbone) if self.queues.is_elastic_relay_next(length) => {
-                    PacketKind::PartlyEncrypted
-                }
-                _ => PacketKind::Elastic,
-            };
-            self.write_packet(now, keys, size, kind, buffer, |queues, buffer| {
+            self.write_packet(now, keys, size, priority, buffer, |queues, buffer| {
                 queues.pop_packet(priority, length, buffer)
             });
         }
-        self.segmentation.record_batch(self.sent_sequence, lengths.len());
-        self.is_eliciting &= self.queues.has_frames(Priority::Urgent);
         segment_size
     }
 
@@ -688,26 +707,38 @@ impl Path {
         now: Timestamp,
         keys: &SessionKeys,
         size: usize,
-        kind: PacketKind,
+        priority: Priority,
         buffer: &mut Vec<u8>,
         write_frames: impl FnOnce(&mut ClassQueues, &mut Vec<u8>),
     ) {
-        self.sent_sequence += 1;
-        let start = buffer.len();
-        let (key_index, sequence) = (keys.remote.key_index, self.sent_sequence as u32);
-        let header = DataHeader {
-            path: self.index,
-            key_index,
-            sequence,
-            is_partly_encrypted: kind == PacketKind::PartlyEncrypted,
-            priority: if kind == PacketKind::Urgent { Priority::Urgent } else { Priority::Elastic },
-        };
-        Packet::Data(header).encode(buffer);
-        buffer.extend((now.as_micros() as u32).to_be_bytes());
+        let (start, header) = (buffer.len(), self.record_sent_packet(keys, priority, size));
+        buffer.extend([0; DATA_OVERHEAD - TAG_LENGTH]);
         write_frames(&mut self.queues, buffer);
-        buffer.resize(start + size - nestgate_wire::packet::TAG_LENGTH, 0);
-        keys.send.seal(header, self.sent_sequence, buffer, start);
+        #[cfg(fuzzing)]
+        let size = {
+            buffer.resize(start + size - TAG_LENGTH, 0);
+            nestgate_wire::fuzzing::corrupt_plaintext(
+                "Packet",
+                buffer,
+                start + DATA_OVERHEAD - TAG_LENGTH,
+            );
+            buffer.len() + TAG_LENGTH - start
+        };
+        buffer.resize(start + size, 0);
+        keys.send.seal(header, self.sent_sequence, now, &mut buffer[start..]);
+    }
+
+    /// Gives a packet of `size` bytes the next sequence number, and returns its header.
+    fn record_sent_packet(
+        &mut self,
+        keys: &SessionKeys,
+        priority: Priority,
+        size: usize,
+    ) -> DataHeader {
+        self.sent_sequence += 1;
         self.sent_bytes += (size + self.address.get_header_length()) as u64;
+        let (key_index, sequence) = (keys.remote.key_index, self.sent_sequence as u32);
+        DataHeader { path: self.index, key_index, sequence, is_partly_encrypted: false, priority }
     }
 
     /// Queues one of the tunnel's own frames.

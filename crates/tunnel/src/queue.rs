@@ -4,12 +4,14 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use nestgate_wire::frame::{
-    FRAGMENT_HEADER_LENGTH, FragmentHeader, Frame, HALF_HEADER_LENGTH, RelayHeader, split_relay,
+    FRAGMENT_HEADER_LENGTH, FragmentHeader, Frame, HALF_HEADER_LENGTH, RELAY_HEADER_LENGTH,
+    RelayHeader,
 };
-use nestgate_wire::packet::{MAX_BATCH_PACKETS, Priority};
+use nestgate_wire::packet::{DATA_OVERHEAD, MAX_BATCH_PACKETS, Priority};
 use nestgate_wire::{Class, DropCause, prefetch_value};
 
 use crate::kind::TunnelKind;
+use crate::train::{Train, TrainQueue};
 
 /// The most bytes in one queue. Senders pace, so a queue holds the input of one event-loop turn.
 const MAX_QUEUE_BYTES: usize = 4 << 20;
@@ -62,6 +64,8 @@ pub(crate) struct ClassQueues {
     kind: TunnelKind,
     /// `None` while a class has no frames.
     queues: [Option<Box<FrameQueue>>; 4],
+    /// On a leg, elastic frames wait here instead, unless they need fragments or follow such a frame.
+    trains: TrainQueue,
     next_fragment_id: u16,
 }
 
@@ -89,15 +93,53 @@ impl BatchPlan {
 
 impl ClassQueues {
     pub(crate) fn new(kind: TunnelKind) -> Self {
-        Self { kind, queues: Default::default(), next_fragment_id: 0 }
+        Self {
+            kind,
+            queues: Default::default(),
+            trains: TrainQueue::default(),
+            next_fragment_id: 0,
+        }
     }
 
     pub(crate) fn count_bytes(&self) -> usize {
-        self.queues.iter().flatten().map(|queue| queue.bytes.len() - queue.sent_bytes).sum()
+        self.queues
+            .iter()
+            .flatten()
+            .map(|queue| queue.bytes.len() - queue.sent_bytes)
+            .sum::<usize>()
+            + self.trains.count_bytes()
     }
 
     pub(crate) fn has_frames(&self, priority: Priority) -> bool {
         self.queues[get_class_range(priority)].iter().any(Option::is_some)
+            || (priority == Priority::Elastic && !self.trains.is_empty())
+    }
+
+    /// Like [`push`](Self::push), for an inner packet on a path that can send batches.
+    pub(crate) fn push_batched_relay(
+        &mut self,
+        header: RelayHeader,
+        payload: &[u8],
+        capacity: usize,
+    ) -> Result<(), DropCause> {
+        let class = FrameClass::for_relay(header);
+        if self.kind != TunnelKind::Backbone
+            || class == FrameClass::Urgent
+            || RELAY_HEADER_LENGTH + payload.len() > capacity
+            || self.queues[get_class_range(Priority::Elastic)].iter().any(Option::is_some)
+        {
+            return self.push(class, &Frame::Relay(header, payload), capacity);
+        }
+        if self.trains.count_bytes() > MAX_QUEUE_BYTES {
+            return Err(DropCause::QueueFull);
+        }
+        self.trains.push_relay(header, payload, capacity + DATA_OVERHEAD);
+        Ok(())
+    }
+
+    /// The next batch of `priority`, unless that needs a [plan](Self::plan_batch).
+    pub(crate) fn pop_train(&mut self, priority: Priority) -> Option<Train> {
+        if priority == Priority::Elastic { self.trains.pop_train() } else { None }
     }
 
     /// Queues a frame, in equal fragments if it exceeds `capacity`, the frame bytes of one packet.
@@ -175,16 +217,6 @@ impl ClassQueues {
             shortest = shortest.min(length);
         }
         plan
-    }
-
-    /// Whether the next `length` elastic bytes are one relay frame of video or bulk.
-    pub(crate) fn is_elastic_relay_next(&self, length: usize) -> bool {
-        let [_, elastic @ .., _] = &self.queues;
-        let next = elastic.iter().flatten().next();
-        next.is_some_and(|queue| {
-            usize::from(queue.lengths[queue.sent_frames]) == length
-                && split_relay(&queue.bytes[queue.sent_bytes..]).is_some()
-        })
     }
 
     /// Moves the frames of the next planned packet, `length` bytes, to `buffer`.

@@ -110,6 +110,19 @@ pub struct DataHeader {
     pub priority: Priority,
 }
 
+impl DataHeader {
+    /// The encoding.
+    #[inline]
+    pub fn to_bytes(self) -> [u8; DATA_HEADER_LENGTH] {
+        let flag = if self.is_partly_encrypted { PARTLY_ENCRYPTED } else { 0 };
+        let urgent = if self.priority == Priority::Urgent { URGENT } else { 0 };
+        let mut bytes = [DATA | urgent | flag | self.path as u8; DATA_HEADER_LENGTH];
+        bytes[1..5].copy_from_slice(&self.key_index.to_be_bytes());
+        bytes[5..].copy_from_slice(&self.sequence.to_be_bytes());
+        bytes
+    }
+}
+
 impl<'a> Packet<'a> {
     /// Parses a UDP payload.
     #[inline]
@@ -140,7 +153,6 @@ impl<'a> Packet<'a> {
     }
 
     /// Appends a handshake packet, or the header of a data packet.
-    #[inline]
     pub fn encode(&self, buffer: &mut Vec<u8>) {
         match *self {
             Self::Initiation { checksum, cookie, message } => {
@@ -159,14 +171,7 @@ impl<'a> Packet<'a> {
                 buffer.extend(key_index.to_be_bytes());
                 buffer.extend(message);
             }
-            Self::Data(header) => {
-                let flag = if header.is_partly_encrypted { PARTLY_ENCRYPTED } else { 0 };
-                let urgent = if header.priority == Priority::Urgent { URGENT } else { 0 };
-                let mut bytes = [DATA | urgent | flag | header.path as u8; DATA_HEADER_LENGTH];
-                bytes[1..5].copy_from_slice(&header.key_index.to_be_bytes());
-                bytes[5..].copy_from_slice(&header.sequence.to_be_bytes());
-                buffer.extend_from_slice(&bytes);
-            }
+            Self::Data(header) => buffer.extend(header.to_bytes()),
         }
     }
 }

@@ -67,12 +67,9 @@ impl Hub {
             (PrefetchStage::Peer, Priority::Urgent) => {
                 prefetch_span(&shop.tunnel, &shop.state.query)
             }
-            (PrefetchStage::Path, priority) => {
+            (PrefetchStage::Path, _) => {
                 shop.tunnel.prefetch_receive_state(header);
                 self.shops.work_queue.prefetch_entry(index);
-                if priority == Priority::Urgent {
-                    shop.state.shares.prefetch_state();
-                }
             }
         }
     }
@@ -93,7 +90,6 @@ impl Hub {
         }
         for (index, path) in self.recipients.drain(..) {
             self.shops.peers[index].tunnel.prefetch_send_state(path);
-            self.shops.peers[index].state.shares.prefetch_state();
         }
     }
 

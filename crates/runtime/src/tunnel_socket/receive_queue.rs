@@ -46,6 +46,9 @@ pub(super) struct ReceiveQueue {
     pub(super) socket: Option<Arc<Socket>>,
     /// The socket of the previous source port, and when it expires. It has the same event token.
     retired: Option<(Socket, Timestamp)>,
+    /// A hub's third socket of this port, which sends, and receives only errors. The interrupts' core
+    /// writes to `socket` for each packet, so sending through that one costs a hub 4% more.
+    sender: Option<Socket>,
     pub(super) ring: Option<ReceiveRing>,
     pub(super) is_readable: bool,
     pub(super) has_errors: bool,
@@ -74,6 +77,20 @@ impl ReceiveQueue {
         self.drop_count = count_dropped_messages(&socket);
         self.socket = Some(socket);
         Ok(())
+    }
+
+    pub(super) fn set_sender(
+        &mut self,
+        registry: &Registry,
+        source: Source,
+        sender: Socket,
+    ) -> io::Result<()> {
+        register_source(registry, self.sender.insert(sender), source.into(), Interest::READABLE)
+    }
+
+    /// Returns `None` while the queue is closed.
+    pub(super) fn get_send_socket(&self) -> Option<&Socket> {
+        self.socket.as_deref().map(|socket| self.sender.as_ref().unwrap_or(socket))
     }
 
     /// Keeps the socket only for the packets in flight. A successor process is not offered it.
@@ -112,16 +129,17 @@ impl ReceiveQueue {
     }
 
     pub(super) fn receive_errors(&mut self, gateway: &mut impl Gateway) {
-        let socket = self.socket.as_ref().filter(|_| self.has_errors);
-        self.has_errors = socket.is_some_and(|socket| {
-            let errors = std::iter::from_fn(|| receive_error(socket)).take(ERROR_BUDGET);
-            let errors = errors.inspect(|&(remote, is_port_closed)| {
-                if is_port_closed {
-                    gateway.handle_port_unreachable(get_time(), remote);
-                }
-            });
-            errors.count() == ERROR_BUDGET
+        if !self.has_errors {
+            return;
+        }
+        let sockets = self.socket.as_deref().into_iter().chain(&self.sender);
+        let errors = sockets.flat_map(|socket| std::iter::from_fn(|| receive_error(socket)));
+        let errors = errors.take(ERROR_BUDGET).inspect(|&(remote, is_port_closed)| {
+            if is_port_closed {
+                gateway.handle_port_unreachable(get_time(), remote);
+            }
         });
+        self.has_errors = errors.count() == ERROR_BUDGET;
     }
 
     /// Marks the queue as readable if its ring has a record, which the kernel may not have signalled.
