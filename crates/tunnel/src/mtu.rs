@@ -19,13 +19,16 @@ const MAX_BASE_PROBES: u8 = 5;
 const MIN_SUSPECT_COUNT: u32 = 32;
 /// The search ends when its bounds are this close.
 const RESOLUTION: usize = 8;
-/// The time until a path below the maximum is searched again. Below `BASE_SIZE` it starts at the
-/// minimum and doubles, because a period of heavy loss also leads there.
+/// The time until a path below the maximum is searched again. Below its expected size it starts at
+/// the minimum and doubles, because heavy loss or a pause also leads there.
 const MIN_RAISE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RAISE_INTERVAL: Duration = Duration::from_secs(300);
 
 pub(crate) struct MtuSearch {
     ceiling: usize,
+    /// Whether that is the expected size, and not `BASE_SIZE`. A leg with less cuts every full packet of
+    /// a shop in two.
+    expects_ceiling: bool,
     confirmed: usize,
     /// Whether a probe of `confirmed` or of its predecessor is overdue, or many packets are.
     is_suspect: bool,
@@ -72,9 +75,10 @@ struct UnconfirmedPackets {
 }
 
 impl MtuSearch {
-    pub(crate) fn new(ceiling: usize) -> Self {
+    pub(crate) fn new(ceiling: usize, expects_ceiling: bool) -> Self {
         Self {
             ceiling,
+            expects_ceiling,
             confirmed: BASE_SIZE,
             is_suspect: false,
             too_large: ceiling + 1,
@@ -91,7 +95,10 @@ impl MtuSearch {
 
     /// Discards all results.
     pub(crate) fn restart(&mut self, ceiling: usize) {
-        *self = Self { lost_probe_count: self.lost_probe_count, ..Self::new(ceiling) };
+        *self = Self {
+            lost_probe_count: self.lost_probe_count,
+            ..Self::new(ceiling, self.expects_ceiling)
+        };
     }
 
     pub(crate) fn get_size(&self) -> usize {
@@ -220,7 +227,8 @@ impl MtuSearch {
         if self.too_large - self.confirmed > RESOLUTION {
             return Some(self.confirmed.midpoint(self.too_large));
         }
-        if self.confirmed >= BASE_SIZE {
+        let is_small = self.confirmed < if self.expects_ceiling { self.ceiling } else { BASE_SIZE };
+        if !is_small {
             self.raise_interval = MIN_RAISE_INTERVAL;
         }
         if self.confirmed == self.ceiling {
@@ -231,7 +239,6 @@ impl MtuSearch {
             self.raise_interval = (2 * self.raise_interval).min(MAX_RAISE_INTERVAL);
             return Some(self.too_large);
         }
-        let is_small = self.confirmed < BASE_SIZE;
         let raise_at = now + if is_small { self.raise_interval } else { MAX_RAISE_INTERVAL };
         self.next_probe_at = *self.raise_at.insert(raise_at.min(self.raise_at.unwrap_or(raise_at)));
         None
@@ -269,7 +276,7 @@ mod tests {
 
     #[test]
     fn search_follows_a_black_hole_and_its_repair() {
-        let (mut search, mut now) = (MtuSearch::new(1472), Timestamp::ZERO);
+        let (mut search, mut now) = (MtuSearch::new(1472, false), Timestamp::ZERO);
         let steps = [(1464, 2), (1252, 3), (1472, 310), (1172, 3), (228, 3), (600, 10), (1472, 20)];
         for (limit, duration_s) in steps {
             run_path(&mut search, &mut now, (limit, duration_s), true);
@@ -278,8 +285,18 @@ mod tests {
     }
 
     #[test]
+    fn leg_soon_repeats_a_search_that_lost_its_first_probes() {
+        let (mut search, mut now) = (MtuSearch::new(1472, true), Timestamp::ZERO);
+        let sizes = [(1471, 1), (1472, 2)].map(|step| {
+            run_path(&mut search, &mut now, step, true);
+            search.get_size()
+        });
+        assert_eq!(sizes, [1467, 1472]);
+    }
+
+    #[test]
     fn overdue_probe_lowers_the_size_until_another_is_reported() {
-        let mut search = MtuSearch::new(1472);
+        let mut search = MtuSearch::new(1472, false);
         let sizes = [0, 1].map(|count| {
             search.poll_probe(Timestamp::ZERO + count * TIMEOUT, TIMEOUT, false);
             search.get_size()
@@ -297,7 +314,7 @@ mod tests {
         for (sent_count, reported_size, expected) in
             [(31, 100, BASE_SIZE), (32, 100, SAFE_SIZE), (32, 1100, BASE_SIZE)]
         {
-            let mut search = MtuSearch::new(BASE_SIZE);
+            let mut search = MtuSearch::new(BASE_SIZE, false);
             search.handle_feedback(Timestamp::ZERO, BASE_SIZE, (Timestamp::ZERO, TIMEOUT));
             (0..sent_count).for_each(|_| search.record_sent(Timestamp::ZERO, BASE_SIZE));
             search.handle_feedback(
@@ -311,7 +328,7 @@ mod tests {
 
     #[test]
     fn packets_that_wait_in_the_peers_host_do_not_lower_the_size() {
-        let (mut search, sent_at) = (MtuSearch::new(BASE_SIZE), Timestamp::ZERO + TIMEOUT);
+        let (mut search, sent_at) = (MtuSearch::new(BASE_SIZE, false), Timestamp::ZERO + TIMEOUT);
         search.handle_feedback(sent_at, BASE_SIZE, (sent_at, TIMEOUT));
         (0..100).for_each(|_| search.record_sent(sent_at, BASE_SIZE));
         let sizes = [Timestamp::ZERO, sent_at + TIMEOUT].map(|reported_at| {
@@ -323,7 +340,7 @@ mod tests {
 
     #[test]
     fn only_probes_above_the_reported_size_count_as_lost() {
-        let mut search = MtuSearch::new(1472);
+        let mut search = MtuSearch::new(1472, false);
         for (sequence, size) in [(2, 1472), (4, 1472), (6, 1336)] {
             search.record_sent_probe(sequence, size);
         }
@@ -334,7 +351,7 @@ mod tests {
     #[test]
     fn idle_path_only_finds_a_size_that_its_peer_can_join() {
         for (limit, expected) in [(1472, (1200, 1)), (1172, (548, 6)), (300, (228, 10))] {
-            let (mut search, mut now) = (MtuSearch::new(1472), Timestamp::ZERO);
+            let (mut search, mut now) = (MtuSearch::new(1472, false), Timestamp::ZERO);
             let probe_count = run_path(&mut search, &mut now, (limit, 600), false);
             assert_eq!((search.get_size(), probe_count), expected);
         }

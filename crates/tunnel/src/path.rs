@@ -130,7 +130,7 @@ impl Path {
             arrivals: ArrivalFilter::default(),
             estimator: Estimator::default(),
             liveness: Liveness::new(now),
-            mtu: MtuSearch::new(address.get_max_payload()),
+            mtu: MtuSearch::new(address.get_max_payload(), kind == TunnelKind::Backbone),
             segmentation: SegmentationMonitor::default(),
             queues: ClassQueues::new(kind),
             send_at: [Timestamp::MAX; 2],
