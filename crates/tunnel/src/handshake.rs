@@ -242,7 +242,10 @@ mod tests {
         };
         let mut bytes = Vec::new();
         encode_message(&parameters, &mut bytes);
-        assert_eq!(bytes, [2, 3, 2, 4, 5, 6, 7, 8, 1]);
+        let released = [2, 3, 2, 4, 5, 6, 7, 8, 1];
+        assert_eq!(bytes, [&released[..], &[1]].concat());
+        let expected = HandshakeParameters { has_header_cipher: false, ..parameters };
+        assert_eq!(decode_record_body(&released), Some(expected));
     }
 
     #[test]
