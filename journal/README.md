@@ -79,7 +79,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [user-namespaces](user-namespaces.md) | large nftables transactions, and telling damage from other programs' updates | |
 | [configured-prefixes](configured-prefixes.md) | what `prefixes` cover, and what a host cannot know at boot | |
 | [socket-windows](socket-windows.md) | the windows of applications' sockets: distant servers, and the cost of a backlog | |
-| [nftables-cost](nftables-cost.md) | what the rules cost a connector, and why established flows cannot skip them | |
+| [nftables-cost](nftables-cost.md) | what the rules and a datagram's write cost a connector, and the shortcuts for established flows | |
 | [breakout](breakout.md) | guests' internet traffic beside a call | |
 | [isolation](isolation.md) | shares of flows and memory | |
 | [memory](memory.md) | returning the memory of a burst; huge pages and purging | |

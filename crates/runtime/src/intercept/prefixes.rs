@@ -40,6 +40,8 @@ pub(super) struct RulePlan {
     pub(super) lan_subnets: Vec<(String, IpNet)>,
     /// The Ethernet addresses of each bridge in `lan_names`, and of its ports.
     pub(super) bridge_addresses: BTreeMap<String, BTreeSet<[u8; 6]>>,
+    /// Whether any interface of the host is a bridge.
+    pub(super) has_bridge: bool,
     /// Each LAN's name, with the parts of the shop's own prefixes that are not routed through it.
     pub(super) foreign_sources: Vec<(String, IpNet)>,
     /// The IPv4 addresses of the uplinks.
@@ -74,6 +76,7 @@ impl RuleInputs {
         let find_bridge =
             |name: &String| Some((name.clone(), routing.find_bridge_addresses(name)?));
         plan.bridge_addresses = plan.lan_names.iter().filter_map(find_bridge).collect();
+        plan.has_bridge = routing.has_bridge();
         plan
     }
 

@@ -152,13 +152,21 @@ impl RoutingTables {
         )
     }
 
+    /// Whether the host may have a bridge. An interface whose message cannot be parsed counts as one.
+    pub(super) fn has_bridge(&self) -> bool {
+        let (request, mut other_count) = (RouteNetlinkMessage::GetLink(LinkMessage::default()), 0);
+        _ = self.0.send_request(request, NLM_F_DUMP, |answer| {
+            if let RouteNetlinkMessage::NewLink(link) = answer {
+                other_count += usize::from(!link.attributes.iter().any(is_bridge_kind));
+            }
+        });
+        nix::net::if_::if_nameindex().map_or(true, |all| all.iter().count() != other_count)
+    }
+
     /// Returns the Ethernet addresses of `interface_name` and of its ports, if that is a bridge.
     pub(super) fn find_bridge_addresses(&self, interface_name: &str) -> Option<BTreeSet<[u8; 6]>> {
         let mut attributes = self.list_link_attributes(interface_name);
-        attributes.iter().find(|attribute| match attribute {
-            LinkAttribute::LinkInfo(items) => items.contains(&LinkInfo::Kind(InfoKind::Bridge)),
-            _ => false,
-        })?;
+        attributes.iter().find(|attribute| is_bridge_kind(attribute))?;
         let is_port =
             LinkAttribute::Controller(nix::net::if_::if_nametoindex(interface_name).ok()?);
         let request = RouteNetlinkMessage::GetLink(LinkMessage::default());
@@ -294,6 +302,11 @@ impl RoutingTables {
             result => result,
         }
     }
+}
+
+fn is_bridge_kind(attribute: &LinkAttribute) -> bool {
+    let kind = LinkInfo::Kind(InfoKind::Bridge);
+    matches!(attribute, LinkAttribute::LinkInfo(items) if items.contains(&kind))
 }
 
 /// The kernel skips a jump that has no target, so the targets come first.

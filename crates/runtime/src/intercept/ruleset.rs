@@ -102,7 +102,7 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
         build_chain(
             "prerouting",
             Some("filter hook prerouting priority mangle"),
-            &build_for_tunnel_prefixes("goto intercept"),
+            &[build_input_shortcuts(inputs), build_for_tunnel_prefixes("goto intercept")].concat(),
         ),
         build_chain("output", Some("route hook output priority mangle + 1"), &output.concat()),
         build_chain(
@@ -129,7 +129,7 @@ pub(super) fn build_table(inputs: &RuleInputs, plan: &RulePlan) -> String {
         ));
     }
     items.extend(super::firewall::build_counters());
-    wrap_table(&items) + &FAMILIES.each_ref().map(build_syn_table).concat()
+    wrap_table(&items) + &FAMILIES.each_ref().map(|it| build_syn_table(it, plan)).concat()
 }
 
 /// The transaction that turns `previous` into `next`, both results of [`build_table`].
@@ -148,10 +148,11 @@ pub(super) fn build_update(previous: &str, next: &str) -> String {
             .collect()
     }
     let declarations = list_declarations(next);
-    let definitions = next.strip_prefix(DELETE_TABLE);
+    let (replacement, deletions) = omit_empty_base_chains(next);
+    let definitions = replacement.strip_prefix(DELETE_TABLE);
     let Some(definitions) = definitions.filter(|_| declarations == list_declarations(previous))
     else {
-        return next.to_owned();
+        return replacement;
     };
     let build_flush = |line: &str| match line.split(' ').collect::<Vec<_>>()[..] {
         ["table", family, name] => Some(format!("flush table {family} {name}\n")),
@@ -160,7 +161,27 @@ pub(super) fn build_update(previous: &str, next: &str) -> String {
         }
         _ => None,
     };
-    declarations.into_iter().filter_map(build_flush).collect::<String>() + definitions
+    declarations.into_iter().filter_map(build_flush).collect::<String>() + &deletions + definitions
+}
+
+/// Returns `tables` without the base chains that have no rules, and the commands that delete those.
+/// Each would cost every packet of its hook as much as ten rules.
+fn omit_empty_base_chains(tables: &str) -> (String, String) {
+    let (mut kept, mut deletions, mut table) = (String::new(), String::new(), "");
+    let mut lines = tables.lines().peekable();
+    while let Some(line) = lines.next() {
+        table = line.strip_prefix("table ").and_then(|it| it.strip_suffix(" {")).unwrap_or(table);
+        let base_chain = line.strip_prefix("chain ").and_then(|it| it.split_once(" { type "));
+        if let Some((name, _)) = base_chain
+            && lines.next_if_eq(&"").is_some()
+        {
+            lines.next();
+            deletions += &format!("add chain {table} {name}\ndelete chain {table} {name}\n");
+        } else {
+            kept.extend([line, "\n"]);
+        }
+    }
+    (kept, deletions)
 }
 
 /// Moves packets with [`SYN_MARK`] to the TUN device of their destination. Forwarding cannot do so:
@@ -169,7 +190,7 @@ pub(super) fn build_update(previous: &str, next: &str) -> String {
 /// With `bridge-nf-call-iptables=1`, prerouting runs inside a bridge, and the IP layer then discards
 /// the socket that TPROXY has selected. Such a datagram passes prerouting again on the loopback
 /// device. In the input hook, the kernel has already dropped frames for other hosts and martians.
-fn build_syn_table(Family { header, loopback, is_ipv6, .. }: &Family) -> String {
+fn build_syn_table(Family { header, loopback, is_ipv6, .. }: &Family, plan: &RulePlan) -> String {
     let rule = format!("meta mark {SYN_MARK} dup to {header} daddr drop");
     let prerouting =
         build_chain("prerouting", Some("filter hook prerouting priority mangle + 1"), &[rule]);
@@ -189,7 +210,8 @@ fn build_syn_table(Family { header, loopback, is_ipv6, .. }: &Family) -> String 
         format!("{datagram} socket transparent 1 accept"),
         format!("{datagram} {increment}dup to {loopback} device \"lo\" drop"),
     ];
-    let input = build_chain("input", Some("filter hook input priority mangle"), &rules);
+    let rules = if plan.has_bridge { &rules[..] } else { &[] };
+    let input = build_chain("input", Some("filter hook input priority mangle"), rules);
     format!("table {header} nestgate_syn {{\n{prerouting}\n{input}\n}}\n")
 }
 
@@ -222,19 +244,42 @@ fn build_host_output(inputs: &RuleInputs) -> Vec<String> {
     [vec![format!("meta mark {SYN_MARK} accept")], build_for_tunnel_prefixes(&label)].concat()
 }
 
-/// Accepts most packets of a connector's own sockets with the first rules of the chain. The later
-/// rules would do the same (`journal/nftables-cost.md`).
+/// Decides on the packets of a connector's established flows with the first rules of the output
+/// chain. The later rules would do the same (`journal/nftables-cost.md`).
 fn build_output_shortcuts(inputs: &RuleInputs) -> Vec<String> {
+    if inputs.role != Role::Connector {
+        return Vec::new();
+    }
+    let routed_ports = format_ports(&inputs.config.routed_tcp_ports);
+    let is_proxied = routed_ports.map(|it| format!("tcp sport != {it} tcp dport != {it}"));
+    let label = has_pool(inputs).then(|| format!("meta priority set {HOST_PRIORITY}"));
+    // The route of an unmarked packet leads to a TUN device only for an intercepted address.
+    let from_host = format!(
+        "meta mark 0 oifname \"{TUN_NAME_PREFIX}*\" tcp flags & syn == 0 {} {} meta mark set {PROXY_MARK} accept",
+        is_proxied.unwrap_or_default(),
+        label.unwrap_or_default(),
+    );
     let build_rules = |Family { header, .. }: &Family| {
         let (to_other, update) =
             (format!("{header} daddr != @shops_{header}"), format_reply_update(header));
         [
+            format!("meta mark {REPLY_MARK} meta l4proto udp {to_other} {update} accept"),
             format!("meta mark {BYPASS_MARK} tcp flags & syn == 0 {to_other} accept"),
             format!("meta mark {BYPASS_MARK} meta l4proto udp {to_other} accept"),
-            format!("meta mark {REPLY_MARK} meta l4proto udp {to_other} {update} accept"),
         ]
     };
-    FAMILIES.iter().filter(|_| inputs.role == Role::Connector).flat_map(build_rules).collect()
+    [from_host].into_iter().chain(FAMILIES.iter().flat_map(build_rules)).collect()
+}
+
+/// The same in prerouting, for the packets between a connector and the applications on its host.
+fn build_input_shortcuts(inputs: &RuleInputs) -> Vec<String> {
+    let rules = [
+        format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} iif \"lo\" accept"),
+        format!(
+            "meta mark {PROXY_MARK} iif \"lo\" tcp flags & syn == 0 socket transparent 1 accept"
+        ),
+    ];
+    rules.into_iter().filter(|_| inputs.role == Role::Connector).collect()
 }
 
 fn format_reply_update(header: &str) -> String {
@@ -374,11 +419,15 @@ fn build_guard(inputs: &RuleInputs, plan: &RulePlan, lan_interfaces: &[String]) 
         let kind = format!("filter hook {hook} priority filter");
         let mut rules = Vec::new();
         if hook == "output" {
-            // On a connector, the chain `guard` accepts every exempt packet too.
-            let is_control = (inputs.role == Role::Shop)
-                .then(|| format!("meta priority {}", format_control_priority()));
-            let is_control = is_control.unwrap_or_default();
-            rules.push(format!("meta mark & {BYPASS_MASK} == {BYPASS_MARK} {is_control} accept"));
+            rules.push(if inputs.role == Role::Shop {
+                let priority = format_control_priority();
+                format!(
+                    "meta mark & {BYPASS_MASK} == {BYPASS_MARK} meta priority {priority} accept"
+                )
+            } else {
+                // A shortcut: the chain `guard` accepts these marks too.
+                format!("meta mark {BYPASS_MARK}-{PROXY_MARK} accept")
+            });
             rules.extend(LINK_MAINTENANCE.map(str::to_owned));
             // A destination translation comes after the chain that removes their mark.
             if inputs.role == Role::Shop {
@@ -435,8 +484,9 @@ fn build_forward_check(inputs: &RuleInputs, plan: &RulePlan) -> Vec<String> {
         let condition = format!("{address} {protocol} dport {} {FOR_HOST}", listen.port());
         checks.iter().map(move |check| format!("{condition} {check}"))
     };
-    let from_tunnel = format!("iifname \"{TUN_NAME_PREFIX}*\" accept");
-    [from_tunnel].into_iter().chain(inputs.forwards.iter().flat_map(build_rules)).collect()
+    let rules = Vec::from_iter(inputs.forwards.iter().flat_map(build_rules));
+    let from_tunnel = (!rules.is_empty()).then(|| format!("iifname \"{TUN_NAME_PREFIX}*\" accept"));
+    from_tunnel.into_iter().chain(rules).collect()
 }
 
 /// Drops packets from other interfaces, and delivers those of the gateway's TCP connections.
