@@ -31,6 +31,8 @@ pub struct DatagramFlow {
     pub route: Route,
     /// Before this time the driver knows that a write does not wait for address resolution.
     pub resolved_until: Timestamp,
+    /// Before this time the driver need not renew the kernel's record that answers are proxied.
+    pub recorded_until: Timestamp,
     /// The datagrams that the driver holds for the application.
     pub held_count: u16,
     /// The smallest MTU that a router toward the application has reported in IPv6.
@@ -128,6 +130,7 @@ impl DatagramTable {
             tuple,
             route,
             resolved_until: Timestamp::ZERO,
+            recorded_until: Timestamp::ZERO,
             held_count: 0,
             path_mtu: None,
             has_siblings,

@@ -44,6 +44,9 @@ const ITERATION_BUDGET: Duration = Duration::from_millis(1);
 const WRITE_ALLOWANCE: Duration = Duration::from_millis(1);
 /// The most datagrams that wait for address resolution. Further ones count as lost.
 const MAX_HELD_DATAGRAMS: usize = 1024;
+/// A flow renews its element of the nftables set of replies at this interval, which bounds the time
+/// until it is back after a firewall reload.
+const RECORD_INTERVAL: Duration = Duration::from_millis(200);
 /// How often held datagrams are tried again.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 /// The socket of a closed flow refuses each datagram until none has arrived for this long. Afterwards
@@ -287,7 +290,7 @@ impl Datagrams {
             && flow.held_count == 0
             && self.barrier.admit_write(now, sched_getcpu())
         {
-            write_datagram(&self.sockets, raw, flow, &delivery, deadline)
+            write_datagram(&self.sockets, raw, flow, &delivery, now, deadline)
         } else if now >= deadline {
             DatagramOutcome::Expired
         } else if self.held.len() < MAX_HELD_DATAGRAMS {
@@ -359,11 +362,13 @@ fn configure_datagram_socket(socket: &Socket, family: SocketAddr) -> io::Result<
 fn write_datagram(
     sockets: &Slab<DatagramSocket>,
     raw: &RawSockets,
-    flow: &DatagramFlow,
+    flow: &mut DatagramFlow,
     &Delivery { traffic_class, ref payload, .. }: &Delivery,
+    now: Timestamp,
     deadline: Timestamp,
 ) -> DatagramOutcome {
     let FlowTuple { source: application, destination: gateway } = flow.tuple;
+    let tuple = FlowTuple { source: gateway, destination: application };
     let datagram =
         Datagram { destination: Some(application), traffic_class, payload, ..Datagram::default() };
     let packet_length = Ipv6Header::LEN + UdpHeader::LEN + payload.len();
@@ -380,11 +385,16 @@ fn write_datagram(
     for _ in 0..2 {
         let result = match flow.route {
             Route::Transparent if let Some(mtu) = exceeded_mtu => {
-                let tuple = FlowTuple { source: gateway, destination: application };
                 raw.send_fragments(tuple, traffic_class, payload, mtu, deadline)
             }
             Route::Transparent | Route::Transit => {
-                raw.send_datagram(gateway, application, traffic_class, payload, deadline)
+                let records_flow = now >= flow.recorded_until;
+                let result =
+                    raw.send_datagram(tuple, records_flow, traffic_class, payload, deadline);
+                if records_flow && result.is_ok() {
+                    flow.recorded_until = now + RECORD_INTERVAL;
+                }
+                result
             }
             Route::Forward(index) => {
                 send_on_socket(index, Datagram { source: Some(gateway.ip()), ..datagram })

@@ -14,7 +14,9 @@ use socket2::{Protocol, SockFilter, Socket, Type};
 use tracing::{debug, warn};
 
 use super::SocketOptions;
-use crate::intercept::{PROXY_MARK, REPLY_MARK, VIDEO_RECORD_LENGTH, VOICE_RECORD_LENGTH};
+use crate::intercept::{
+    BYPASS_MARK, PROXY_MARK, REPLY_MARK, VIDEO_RECORD_LENGTH, VOICE_RECORD_LENGTH,
+};
 use crate::socket::{
     Datagram, create_socket, send_before, set_buffer_sizes, set_option, set_transparent,
 };
@@ -28,7 +30,9 @@ const QUOTED_HOP_LIMIT: u8 = 64;
 
 /// Send-only sockets, indexed by `is_ipv6`; `None` without `CAP_NET_RAW` or that family.
 pub(crate) struct RawSockets {
+    /// Their mark makes nftables record the flow, so that its answers are proxied.
     udp: [Option<Socket>; 2],
+    unrecorded_udp: [Option<Socket>; 2],
     icmp: [Option<Socket>; 2],
     injection: [Option<Socket>; 2],
     /// Sends whole IP packets to applications, at a gateway that does not preserve sources.
@@ -54,24 +58,24 @@ impl RawSockets {
             |error| warn!(%error, "refused datagrams get no ICMP error: CAP_NET_RAW is missing"),
         );
         let icmp = [icmp_v4.ok(), open_raw_socket(v6, Protocol::ICMPV6, options.get_mark()).ok()];
-        let mut udp = [None, None];
+        let (mut udp, mut unrecorded_udp) = ([None, None], [None, None]);
         let mut injection = [None, None];
         let mut fragments = None;
         if options.is_intercepting {
-            fragments = open_udp_socket(v6, libc::IPPROTO_RAW.into()).ok();
+            fragments = open_udp_socket(v6, libc::IPPROTO_RAW.into(), REPLY_MARK).ok();
             let open = |family| open_raw_socket(family, libc::IPPROTO_RAW.into(), Some(PROXY_MARK));
             injection = [Some(open(v4)?), open(v6).ok()];
-            udp = [
-                Some(open_udp_socket(v4, Protocol::UDP)?),
-                open_udp_socket(v6, Protocol::UDP).ok(),
-            ];
+            for (sockets, mark) in [(&mut udp, REPLY_MARK), (&mut unrecorded_udp, BYPASS_MARK)] {
+                let open = |family| open_udp_socket(family, Protocol::UDP, mark);
+                *sockets = [Some(open(v4)?), open(v6).ok()];
+            }
         }
         let packets = [v4, v6].map(|family| {
             let open =
                 || open_raw_socket(family, libc::IPPROTO_RAW.into(), options.get_mark()).ok();
             (options.is_intercepting && !options.preserves_source).then(open)?
         });
-        Ok(Self { udp, icmp, injection, packets, fragments })
+        Ok(Self { udp, unrecorded_udp, icmp, injection, packets, fragments })
     }
 
     /// Opens only the sockets of [`report_packet`](Self::report_packet).
@@ -129,16 +133,18 @@ impl RawSockets {
     }
 
     /// Sends a datagram from `source`, which need not be local. No port is bound, so it cannot
-    /// conflict with a local application, and answers still reach the TPROXY socket in order.
+    /// conflict with a local application, and answers still reach the TPROXY socket in order,
+    /// for five minutes after a call with `records_flow`.
     pub(super) fn send_datagram(
         &self,
-        source: SocketAddr,
-        destination: SocketAddr,
+        FlowTuple { source, destination }: FlowTuple,
+        records_flow: bool,
         traffic_class: u8,
         payload: &[u8],
         deadline: Timestamp,
     ) -> io::Result<()> {
-        let socket = self.udp[usize::from(source.is_ipv6())].as_ref();
+        let sockets = if records_flow { &self.udp } else { &self.unrecorded_udp };
+        let socket = sockets[usize::from(source.is_ipv6())].as_ref();
         let mut header = build_udp_header(source, destination, payload.len())?;
         let checksum = match (source.ip(), destination.ip()) {
             (IpAddr::V4(from), IpAddr::V4(to)) => {
@@ -245,8 +251,8 @@ pub(super) fn permit_fragmentation(socket: &Socket) -> io::Result<()> {
     set_option(socket, libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_DONT)
 }
 
-fn open_udp_socket(loopback: IpAddr, protocol: Protocol) -> io::Result<Socket> {
-    let socket = open_raw_socket(loopback, protocol, Some(REPLY_MARK))?;
+fn open_udp_socket(loopback: IpAddr, protocol: Protocol, mark: u32) -> io::Result<Socket> {
+    let socket = open_raw_socket(loopback, protocol, Some(mark))?;
     set_transparent(&socket, loopback)?;
     set_error_reporting(&socket, loopback, true)?;
     if loopback.is_ipv4() {
