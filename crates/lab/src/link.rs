@@ -28,6 +28,7 @@ use std::time::Duration;
 
 pub use capacity::Capacity;
 pub use cubic::measure_cubic_rate;
+pub(crate) use cubic::{Cubic, Feedback};
 pub use cut::{Endpoint, HubCuts};
 pub use nat::Nat;
 use nestgate_wire::Timestamp;

@@ -15,9 +15,11 @@ mod network;
 mod node;
 mod process;
 mod queue;
+mod routed;
 mod socket;
 mod stack;
 mod store;
+mod tcp;
 mod trace;
 mod window;
 

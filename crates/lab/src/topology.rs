@@ -25,7 +25,7 @@ use nestgate_policy::{LinkRule, PolicyDocument, PortRange, Rule, Service, SiteRu
 use nestgate_wire::Class;
 pub use target::{ByteRates, HubSelector};
 
-use crate::scenario::{Plan, PolicySpec, ShopGroup};
+use crate::scenario::{FlowPlan, Plan, PolicySpec, ShopGroup};
 
 /// The UDP port of every hub.
 pub const HUB_PORT: u16 = 4500;
@@ -124,6 +124,17 @@ pub fn find_address_owner(address: IpAddr) -> Option<AddressOwner> {
 pub fn get_class_ports(class: Class) -> RangeInclusive<u16> {
     let first = 10_000 + class as u16 * PORTS_PER_CLASS;
     first..=first + PORTS_PER_CLASS - 1
+}
+
+/// Returns the destination port of `flow`. The last one of each class is routed.
+pub fn get_flow_port(flow: &FlowPlan) -> u16 {
+    let (first, last) = get_class_ports(flow.class).into_inner();
+    if flow.traffic.routed.is_some() { last } else { first }
+}
+
+/// Returns the TCP ports that the gateways route for [`get_flow_port`].
+pub fn list_routed_ports() -> Vec<PortRange> {
+    [Class::Payment, Class::Bulk].map(|class| PortRange::from(*get_class_ports(class).end())).into()
 }
 
 /// Sets the connectors' sites, the services and the rules of `document`, whose hubs and connectors are already listed, to

@@ -31,6 +31,7 @@ macro_rules! define_tests {
 }
 
 define_tests!(
+    adaptive_udp,
     dead_links_at_start,
     fiber_reaches_only_a_third_hub,
     hub_restart,
@@ -45,11 +46,14 @@ define_tests!(
     rolling_restart,
     similar_paths,
     slow_link_added,
+    routed_tcp,
     stalled_reader,
     standby_only_on_metered,
     upgrade_many_flows,
     upgrades,
+    video_toward_shop,
     wrong_clock,
+    wrong_connector,
 );
 
 /// The columns of a trace that the tests read.

@@ -29,7 +29,7 @@ pub(super) struct Findings {
     pub(super) violations: [Violations; 7],
     /// Flow-log lines that were compared with what applications received.
     pub(super) flow_log_line_count: u64,
-    /// Connections that an application accepted.
+    /// Proxied connections that an application accepted.
     pub(super) connection_count: u64,
 }
 

@@ -19,7 +19,7 @@ const CUBIC_BETA: f64 = 0.7;
 const CUBIC_C: f64 = 0.4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Feedback {
+pub(crate) enum Feedback {
     Timer,
     Acknowledged { sent_at: Timestamp },
     Lost { sent_at: Timestamp },
@@ -27,7 +27,7 @@ pub(super) enum Feedback {
 
 /// The window rule of RFC 9438, in packets. It has no HyStart and no pacing.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Cubic {
+pub(crate) struct Cubic {
     window: f64,
     in_flight: u32,
     max_window: f64,
@@ -71,18 +71,28 @@ pub fn measure_cubic_rate(
 }
 
 impl Cubic {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self { window: INITIAL_WINDOW, ..Self::default() }
     }
 
     /// Counts one more packet in flight if the window allows it, and returns whether it did.
-    pub(super) fn reserve_packet(&mut self) -> bool {
+    pub(crate) fn reserve_packet(&mut self) -> bool {
         let has_capacity = f64::from(self.in_flight + 1) <= self.window;
         self.in_flight += u32::from(has_capacity);
         has_capacity
     }
 
-    pub(super) fn handle_feedback(&mut self, now: Timestamp, feedback: Feedback) {
+    /// Counts one more packet in flight, whatever the window is.
+    pub(crate) fn add_packet(&mut self) {
+        self.in_flight += 1;
+    }
+
+    /// Keeps the window of a flow that its buffers limit at or below `packet_count`.
+    pub(crate) fn limit_window(&mut self, packet_count: f64) {
+        self.window = self.window.min(packet_count);
+    }
+
+    pub(crate) fn handle_feedback(&mut self, now: Timestamp, feedback: Feedback) {
         let (Feedback::Acknowledged { sent_at } | Feedback::Lost { sent_at }) = feedback else {
             return;
         };

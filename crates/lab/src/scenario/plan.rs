@@ -158,6 +158,11 @@ impl Run {
 }
 
 impl Plan {
+    /// Whether any flow has the key `routed`.
+    pub fn has_routed_flows(&self) -> bool {
+        self.scenario.traffic.values().any(|traffic| traffic.routed.is_some())
+    }
+
     /// Returns `connectors.route`.
     pub fn get_pool_route(&self) -> Option<super::PoolRoute> {
         self.scenario.connectors?.route

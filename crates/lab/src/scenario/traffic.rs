@@ -21,6 +21,8 @@ pub struct Traffic {
     /// The side that opens the flow.
     #[serde(default)]
     pub opened_by: Opener,
+    /// Reliable payments and bulk: the endpoints' own transport; by default TCP that the gateways proxy.
+    pub routed: Option<RoutedTransport>,
     /// Payment (required): the mean number of Poisson arrivals per minute.
     pub per_min: Option<f64>,
     /// Payment (required): the request size.
@@ -53,7 +55,7 @@ pub struct Traffic {
     pub keyframe_kb: Option<f64>,
     /// Video: whether a shop's cameras are in phase.
     pub keyframes_aligned: Option<bool>,
-    /// Bulk (required): the direction of the files.
+    /// Bulk (required) and video: the direction of the files or frames; for video by default up.
     pub direction: Option<Direction>,
     /// Bulk (required without `once_kb`): the log-uniform file size.
     pub file_kb: Option<Range>,
@@ -71,6 +73,16 @@ pub enum Service {
     Reliable,
     /// Datagrams with an age limit (UDP).
     Realtime,
+}
+
+/// A transport whose packets the gateways route, and whose rate its endpoints control.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoutedTransport {
+    /// TCP to one of the `routed_tcp_ports`.
+    Tcp,
+    /// Rate-adaptive UDP, like HTTP/3.
+    Udp,
 }
 
 /// The side that opens a flow.

@@ -307,22 +307,23 @@ fn validate_upstream(upstream: &Upstream) -> Outcome {
 }
 
 fn validate_traffic(traffic: &Traffic) -> Outcome {
-    const KEYFRAMES: &str = "keyframe_every_s keyframe_kb keyframes_aligned datagram_bytes";
+    const VIDEO_KEYS: &str =
+        "direction keyframe_every_s keyframe_kb keyframes_aligned datagram_bytes";
     let (required, optional) = match (traffic.class, traffic.service) {
         (Class::Payment, Service::Reliable) => (
             "per_min request_bytes response_bytes timeout_s",
-            "server_ms connection handshake_bytes",
+            "server_ms connection handshake_bytes routed",
         ),
         (Class::Voice, Service::Realtime) => ("datagram_bytes interval_ms", "talk_s silence_s"),
-        (Class::Video, Service::Reliable) => ("rate_mbit fps", KEYFRAMES),
-        (Class::Video, Service::Realtime) => ("rate_mbit fps datagram_bytes", KEYFRAMES),
+        (Class::Video, Service::Reliable) => ("rate_mbit fps", VIDEO_KEYS),
+        (Class::Video, Service::Realtime) => ("rate_mbit fps datagram_bytes", VIDEO_KEYS),
         (Class::Bulk, Service::Reliable) if traffic.once_kb.is_some() => {
-            ("direction once_kb", "greedy file_kb")
+            ("direction once_kb", "greedy file_kb routed")
         }
         (Class::Bulk, Service::Reliable) if traffic.greedy == Some(true) => {
-            ("direction file_kb greedy", "")
+            ("direction file_kb greedy", "routed")
         }
-        (Class::Bulk, Service::Reliable) => ("direction file_kb rate_mbit", "greedy"),
+        (Class::Bulk, Service::Reliable) => ("direction file_kb rate_mbit", "greedy routed"),
         (Class::Voice, _) => return require(false, "service", "voice must be realtime"),
         (class, _) => return require(false, "service", format!("{class} must be reliable")),
     };

@@ -1,41 +1,113 @@
 //! The application side of a shop's or a connector's driver.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::hash::BuildHasher;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_node::{Confirmation, DatagramOutcome, Edge, Event, FlowHandle, FlowRequest, Refusal};
+use etherparse::{Ipv4Header, UdpHeader};
+use nestgate_flow::{IcmpError, Route, SynAck, reverse_tuple};
+use nestgate_node::dispatch::{
+    self, Arrival, ArrivalSocket, Delivery, DispatchSettings, Dispatcher, Ingress,
+};
+use nestgate_node::{
+    Confirmation, DatagramOutcome, Edge, Event, FlowHandle, FlowPresence, FlowRequest,
+    PacketHeaders, Refusal, SegmentLayout,
+};
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{Class, FlowEnd, FlowTuple, ResetReason, Timestamp, Transport};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::clock::LocalClock;
+use super::routed::RoutedConnections;
 use super::socket::{
-    HostSockets, INBOUND_BYTES, RECEIVE_QUEUE_BYTES, SEND_BUFFER_BYTES, SentDatagram, Stream,
+    HostSockets, INBOUND_BYTES, LISTENING_SOCKET, LanPacket, RECEIVE_QUEUE_BYTES,
+    SEND_BUFFER_BYTES, Stream,
 };
 use crate::history::Host;
-use crate::scenario::Plan;
+use crate::scenario::{Plan, PoolRoute, convert_millis};
+use crate::topology;
 use crate::workload::{Application, SocketId};
 
-/// The listening UDP socket of the applications. Other sockets are numbered from 1.
-const LISTENING_SOCKET: SocketId = SocketId(0);
 /// The initial retransmission timeout of TCP (RFC 6298).
 const SYN_RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
+/// The packets that wait for a paused gateway. More are dropped.
+const MAX_WAITING_PACKETS: usize = 4096;
 
-/// The applications of one host, their sockets, and the driver's table of flows.
+/// The applications of one host, their sockets, and the driver of the gateway beside them.
 pub(super) struct Lan {
     pub(super) application: Application,
     pub(super) sockets: HostSockets,
+    /// What the router takes to other connectors' hosts, with the index of each.
+    pub(super) routed_packets: Vec<(usize, RouterPacket)>,
+    connections: RoutedConnections,
     /// The TCP sockets whose application must be notified.
     ready_sockets: VecDeque<SocketId>,
     stream_sockets: FxHashMap<FlowHandle, SocketId>,
     syn_retransmission_at: Timestamp,
-    datagram_flows: FxHashMap<DatagramRoute, FlowHandle>,
-    datagram_routes: FxHashMap<FlowHandle, DatagramRoute>,
+    dispatcher: Dispatcher,
+    /// The packets that the gateway has not read, with the kernel's receive timestamps. Those are `None`
+    /// if the wall clock has stepped since.
+    gateway_input: VecDeque<(Option<Timestamp>, LanPacket)>,
 }
 
-/// An application's UDP socket and, unless it is connected, the address of its peer.
-type DatagramRoute = (SocketId, Option<SocketAddr>);
+/// A packet between a server and a connector on different hosts.
+pub(super) enum RouterPacket {
+    /// With the time at which it has left.
+    ToGateway(Timestamp, LanPacket),
+    ToApplication(LanPacket),
+}
+
+/// The dispatcher's view of a host. Proxied TCP has no packets in the simulator.
+struct Kernel<'a> {
+    local_now: Timestamp,
+    sockets: &'a HostSockets,
+    application: &'a mut Application,
+}
+
+impl dispatch::Host for Kernel<'_> {
+    fn get_time(&self) -> Timestamp {
+        self.local_now
+    }
+
+    fn find_connection(&mut self, _tuple: FlowTuple) -> FlowPresence {
+        FlowPresence::Absent
+    }
+
+    fn end_time_wait(&mut self, _tuple: FlowTuple) -> bool {
+        false
+    }
+
+    fn is_local_address(&mut self, _address: IpAddr) -> bool {
+        !self.sockets.has_router()
+    }
+
+    fn deliver_segment(&mut self, _packet: &[u8], _syn_ack: Option<(FlowTuple, SynAck)>) {}
+
+    /// Routed connections ignore errors.
+    fn report_packet(&mut self, _sender: IpAddr, quote: &[u8], _error: IcmpError) {
+        let Some(PacketHeaders { tuple, .. }) = PacketHeaders::parse(quote) else { return };
+        let ports = [tuple.source.port(), tuple.destination.port()];
+        if !topology::list_routed_ports().iter().any(|it| ports.contains(&it.first)) {
+            let payload = quote.get(Ipv4Header::MIN_LEN + UdpHeader::LEN..).unwrap_or_default();
+            self.application.handle_datagram_error(self.sockets.now, payload);
+        }
+    }
+
+    fn intercept_datagrams(&mut self, _tuple: FlowTuple) {}
+}
+
+/// Connectors form a pool only if the scenario needs that, because it costs a tunnel for each pair.
+fn create_dispatcher(plan: &Plan, host: Host) -> Dispatcher {
+    Dispatcher::new(DispatchSettings {
+        has_tun_device: plan.has_routed_flows() || plan.get_pool_route().is_some(),
+        is_connector: matches!(host, Host::Connector(_)),
+        preserves_source: true,
+        routed_tcp_ports: topology::list_routed_ports(),
+        seed: plan.scenario.seed,
+    })
+}
 
 impl Lan {
     pub(super) fn new(plan: &Arc<Plan>, host: Host) -> Self {
@@ -47,15 +119,17 @@ impl Lan {
                 }
             },
             sockets: HostSockets::new(plan.clone(), host),
+            routed_packets: Vec::new(),
+            connections: RoutedConnections::default(),
             ready_sockets: VecDeque::new(),
             stream_sockets: FxHashMap::default(),
             syn_retransmission_at: Timestamp::ZERO,
-            datagram_flows: FxHashMap::default(),
-            datagram_routes: FxHashMap::default(),
+            dispatcher: create_dispatcher(plan, host),
+            gateway_input: VecDeque::new(),
         }
     }
 
-    /// Runs the applications' timers and notifications.
+    /// Runs the applications' timers and notifications, and sends their packets.
     pub(super) fn run_applications(&mut self, now: Timestamp) {
         self.sockets.now = now;
         while let Some(socket) = self.ready_sockets.pop_front() {
@@ -64,11 +138,41 @@ impl Lan {
         if self.application.poll_timeout() <= now {
             self.application.advance(&mut self.sockets);
         }
+        self.connections.advance(&mut self.sockets, &mut self.application);
+        let mut packets = std::mem::take(&mut self.sockets.sent_packets);
+        for packet in packets.drain(..) {
+            let connector = self.select_connector(&packet);
+            self.route_packet(connector, RouterPacket::ToGateway(now, packet));
+        }
+        self.sockets.sent_packets = packets;
+    }
+
+    /// When to call [`run_applications`](Self::run_applications).
+    pub(super) fn poll_timeout(&self) -> Timestamp {
+        self.application.poll_timeout().min(self.connections.poll_timeout())
+    }
+
+    /// Takes a packet that has reached this host at `now`.
+    pub(super) fn handle_packet(&mut self, now: Timestamp, packet: RouterPacket) {
+        self.sockets.now = now;
+        match packet {
+            RouterPacket::ToGateway(sent_at, packet) => {
+                if self.sockets.is_gateway_alive && self.gateway_input.len() < MAX_WAITING_PACKETS {
+                    self.gateway_input.push_back((Some(sent_at), packet));
+                }
+            }
+            RouterPacket::ToApplication(LanPacket::Datagram { tuple, payload, .. }) => {
+                self.deliver_datagram(tuple, &payload);
+            }
+            RouterPacket::ToApplication(LanPacket::Routed(packet)) => {
+                self.connections.handle_packet(&mut self.sockets, &mut self.application, &packet);
+            }
+        }
     }
 
     /// Whether [`serve_sockets`](Self::serve_sockets) has work.
     pub(super) fn has_input(&self) -> bool {
-        !self.sockets.dirty_streams.is_empty() || !self.sockets.sent_datagrams.is_empty()
+        !self.sockets.dirty_streams.is_empty() || !self.gateway_input.is_empty()
     }
 
     /// Moves data between the sockets and the gateway, for at most `max_stream_count` urgent
@@ -80,14 +184,14 @@ impl Lan {
         max_stream_count: u64,
     ) {
         let now = clock.to_local(self.sockets.now);
-        while let Some(datagram) = self.sockets.sent_datagrams.pop_front() {
-            if self.forward_datagram(edge, clock, &datagram).is_none() {
-                self.application.handle_datagram_error(self.sockets.now, &datagram.payload);
-            }
+        while let Some((received_at, packet)) = self.gateway_input.pop_front() {
+            let received_at = received_at.map_or(Timestamp::ZERO, |time| clock.to_local(time));
+            self.dispatch_packet(edge, now, received_at, &packet);
         }
         if self.sockets.now >= self.syn_retransmission_at {
             self.syn_retransmission_at = self.sockets.now + SYN_RETRANSMISSION_INTERVAL;
             self.schedule_pending_streams();
+            self.dispatcher.handle_tick(edge, now);
         }
         let urgent_count = self.prioritize_urgent_streams(edge, max_stream_count);
         for _ in 0..max_stream_count + urgent_count {
@@ -130,6 +234,13 @@ impl Lan {
 
     /// Handles an event that concerns flows.
     pub(super) fn handle_event(&mut self, edge: &mut dyn Edge, now: Timestamp, event: Event) {
+        let mut kernel =
+            Kernel { local_now: now, sockets: &self.sockets, application: &mut self.application };
+        let event = match event {
+            Event::StreamConnected { .. } => Some(event),
+            event => self.dispatcher.handle_event(edge, &mut kernel, event),
+        };
+        let Some(event) = event else { return };
         match event {
             Event::FlowOpened { flow, transport: Transport::Tcp, .. } => {
                 let (socket, _) = self.sockets.allocate_socket();
@@ -149,8 +260,8 @@ impl Lan {
                 }
             }
             Event::FlowOpened { flow, transport: Transport::Udp, tuple, .. } => {
-                let route = self.select_datagram_route(tuple);
-                self.add_datagram_flow(flow, route);
+                let (tuple, route) = self.select_datagram_route(tuple);
+                self.dispatcher.datagrams.insert_flow(flow, tuple, route);
             }
             Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
                 if let Some(&socket) = self.stream_sockets.get(&flow) {
@@ -167,23 +278,28 @@ impl Lan {
             Event::FlowClosed(record) => {
                 self.close_flow(record.flow, record.end);
             }
-            Event::Datagram { flow, deadline, payload, datagram_id, .. } => {
-                let outcome = match self.datagram_routes.get(&flow) {
-                    None => DatagramOutcome::Lost,
-                    Some(_) if now > deadline => DatagramOutcome::Expired,
-                    Some(&(socket, source)) => {
-                        let source = source
-                            .unwrap_or_else(|| self.sockets.datagram_tuples[&socket].destination);
-                        self.application.handle_datagram(
-                            self.sockets.now,
-                            socket,
-                            source,
-                            &payload,
-                        );
-                        DatagramOutcome::Delivered
-                    }
+            Event::Datagram { flow, deadline, traffic_class, payload, datagram_id } => {
+                self.write_datagram(
+                    edge,
+                    now,
+                    &Delivery { flow, deadline, traffic_class, payload, datagram_id },
+                );
+            }
+            Event::IpPacket { packet, segment_size, .. } => {
+                let Some(headers) = PacketHeaders::parse(&packet) else { return };
+                let host = self.find_remote_host(headers.tuple.destination.ip());
+                let layout =
+                    (segment_size != 0).then(|| SegmentLayout::parse(&packet, segment_size));
+                let segments = match layout.flatten() {
+                    Some(layout) => layout.split_packet(&packet, 0).collect(),
+                    None => vec![packet.to_vec()],
                 };
-                edge.confirm_datagram(now, datagram_id, outcome);
+                for segment in segments {
+                    self.route_packet(
+                        host,
+                        RouterPacket::ToApplication(LanPacket::Routed(segment)),
+                    );
+                }
             }
             Event::DatagramUndelivered { payload_prefix, .. } => {
                 self.application.handle_datagram_error(self.sockets.now, &payload_prefix)
@@ -193,14 +309,15 @@ impl Lan {
         }
     }
 
-    /// Does what the kernel does when the gateway is killed: it resets every open connection.
+    /// Does what the kernel does when the gateway is killed: it resets every proxied connection.
     pub(super) fn handle_gateway_exit(&mut self) {
         self.sockets.is_gateway_alive = false;
-        self.sockets.sent_datagrams.clear();
+        self.gateway_input.clear();
         self.stream_sockets.clear();
-        self.datagram_flows.clear();
-        self.datagram_routes.clear();
-        self.sockets.streams.retain(|_, stream| !stream.is_closed_by_application);
+        self.dispatcher = create_dispatcher(&self.sockets.plan, self.sockets.host);
+        self.sockets
+            .streams
+            .retain(|_, it| !it.is_closed_by_application || it.connection.is_some());
         let is_open = |stream: &Stream| stream.flow.is_some() || stream.pending_tuple.is_some();
         for socket in self.list_streams(is_open) {
             self.sockets.streams.entry(socket).and_modify(Stream::reset);
@@ -210,7 +327,7 @@ impl Lan {
 
     /// Invalidates the wall-clock receive timestamps of the waiting datagrams.
     pub(super) fn handle_clock_step(&mut self) {
-        self.sockets.sent_datagrams.iter_mut().for_each(|datagram| datagram.received_at = None);
+        self.gateway_input.iter_mut().for_each(|(received_at, _)| *received_at = None);
     }
 
     /// If not all streams fit into one turn, moves up to `max_count` payments and new streams to the
@@ -231,51 +348,108 @@ impl Lan {
         urgent.len() as u64
     }
 
-    /// Returns `None` if the datagram is refused.
-    fn forward_datagram(
+    fn dispatch_packet(
         &mut self,
         edge: &mut dyn Edge,
-        clock: LocalClock,
-        datagram: &SentDatagram,
-    ) -> Option<()> {
-        let now = clock.to_local(self.sockets.now);
-        let route = (datagram.socket, datagram.destination);
-        let flow = match self.datagram_flows.get(&route) {
-            Some(&flow) => flow,
-            None => {
-                let tuple = *self.sockets.datagram_tuples.get(&datagram.socket)?;
-                let request = FlowRequest { transport: Transport::Udp, tuple, dscp: 0 };
-                let flow = edge.open_flow(now, request).ok()?;
-                self.add_datagram_flow(flow, route);
-                flow
+        now: Timestamp,
+        received_at: Timestamp,
+        packet: &LanPacket,
+    ) {
+        let mut kernel =
+            Kernel { local_now: now, sockets: &self.sockets, application: &mut self.application };
+        match *packet {
+            LanPacket::Routed(ref bytes) => {
+                _ = self.dispatcher.handle_packet(edge, &mut kernel, bytes, None, received_at)
             }
-        };
-        let received_at = datagram.received_at.map_or(Timestamp::ZERO, |time| clock.to_local(time));
-        edge.send_datagram(now, flow, received_at, 0, &datagram.payload).ok()
-    }
-
-    /// The route of a flow that the far gateway has opened. As in the kernel, a connected socket
-    /// takes it: a server's answers open a flow at a connector that their call has left.
-    fn select_datagram_route(&mut self, tuple: FlowTuple) -> DatagramRoute {
-        let reverse = FlowTuple { source: tuple.destination, destination: tuple.source };
-        match self.sockets.datagram_tuples.iter().find(|(_, it)| **it == reverse) {
-            Some((&socket, _)) => (socket, None),
-            None => (LISTENING_SOCKET, Some(self.sockets.allocate_socket().1)),
+            LanPacket::Datagram { tuple, ref payload, is_intercepted } => {
+                let ingress = is_intercepted.then_some(Ingress::Transparent);
+                let socket = ArrivalSocket { index: 0, ingress, priority: Priority::Urgent };
+                let arrival = Arrival { tuple, traffic_class: 0, received_at, payload };
+                if self.dispatcher.handle_datagram(edge, now, socket, &arrival, drop).is_err() {
+                    kernel.application.handle_datagram_error(self.sockets.now, payload);
+                }
+                self.dispatcher.dispatch_queued(edge, &mut kernel);
+            }
         }
     }
 
-    /// Of two flows with one route, the older one sends.
-    fn add_datagram_flow(&mut self, flow: FlowHandle, route: DatagramRoute) {
-        self.datagram_flows.entry(route).or_insert(flow);
-        self.datagram_routes.insert(flow, route);
+    fn write_datagram(&mut self, edge: &mut dyn Edge, now: Timestamp, delivery: &Delivery) {
+        let Some(flow) = self.dispatcher.accept_delivery(edge, now, delivery) else { return };
+        let tuple = reverse_tuple(flow.tuple);
+        let host = self.find_remote_host(tuple.destination.ip());
+        let delay = host.map(|_| convert_millis(self.sockets.plan.scenario.hubs.app_rtt_ms / 2.0));
+        let mut outcome = DatagramOutcome::Delivered;
+        if now + delay.unwrap_or_default() > delivery.deadline {
+            outcome = DatagramOutcome::Expired;
+        } else if host.is_some() {
+            let packet = LanPacket::Datagram {
+                tuple,
+                payload: delivery.payload.to_vec(),
+                is_intercepted: false,
+            };
+            self.route_packet(host, RouterPacket::ToApplication(packet));
+        } else {
+            self.deliver_datagram(tuple, &delivery.payload);
+        }
+        self.dispatcher.complete_delivery(edge, now, delivery, outcome);
+    }
+
+    /// As in the kernel, a connected socket takes precedence over the listening one.
+    fn deliver_datagram(&mut self, tuple: FlowTuple, payload: &[u8]) {
+        let socket = self.sockets.datagram_sockets.get(&reverse_tuple(tuple)).copied();
+        if socket.is_none() {
+            self.sockets.local_addresses.insert(tuple.source, tuple.destination);
+        }
+        self.application.handle_datagram(
+            self.sockets.now,
+            socket.unwrap_or(LISTENING_SOCKET),
+            tuple.source,
+            payload,
+        );
+    }
+
+    /// Sends `packet` to the host of the connector with the index `host`, or to this one.
+    fn route_packet(&mut self, host: Option<usize>, packet: RouterPacket) {
+        match host.filter(|index| self.sockets.host != Host::Connector(*index)) {
+            Some(index) => self.routed_packets.push((index, packet)),
+            None => self.handle_packet(self.sockets.now, packet),
+        }
+    }
+
+    /// The connector to which the router sends an application's `packet`, whether or not that works.
+    fn select_connector(&self, packet: &LanPacket) -> Option<usize> {
+        let plan = &self.sockets.plan;
+        let tuple = match (plan.get_pool_route().filter(|_| self.sockets.has_router())?, packet) {
+            (PoolRoute::Static, _) => return Some(0),
+            (PoolRoute::Ecmp, LanPacket::Datagram { tuple, .. }) => *tuple,
+            (PoolRoute::Ecmp, LanPacket::Routed(bytes)) => PacketHeaders::parse(bytes)?.tuple,
+        };
+        Some(FxBuildHasher.hash_one(tuple) as usize % plan.connector_count)
+    }
+
+    /// The index of the other connector on whose host the server with `address` runs. The first host
+    /// has [`topology::APPLICATION_ADDRESS`], besides those of [`HostSockets::allocate_socket`].
+    fn find_remote_host(&self, address: IpAddr) -> Option<usize> {
+        let IpAddr::V4(address) = address else { return None };
+        let index = usize::from(address.octets()[2].saturating_sub(1));
+        (self.sockets.has_router() && self.sockets.host != Host::Connector(index)).then_some(index)
+    }
+
+    /// The application's addresses and the route of a flow that the far gateway has opened with `tuple`.
+    /// Without a router each connector has its own server, which would go on sending after a call has left
+    /// it. So the flow gets a socket with a new address, unless it answers a connected socket.
+    fn select_datagram_route(&mut self, tuple: FlowTuple) -> (FlowTuple, Route) {
+        let reply = reverse_tuple(tuple);
+        if self.sockets.plan.get_pool_route().is_some()
+            || self.sockets.datagram_sockets.contains_key(&reply)
+        {
+            return (reply, Route::Transparent);
+        }
+        (FlowTuple { destination: self.sockets.allocate_socket().1, ..reply }, Route::Connected(0))
     }
 
     fn close_flow(&mut self, flow: FlowHandle, end: Option<FlowEnd>) {
-        if let Some(route) = self.datagram_routes.remove(&flow)
-            && self.datagram_flows.get(&route) == Some(&flow)
-        {
-            self.datagram_flows.remove(&route);
-        }
+        self.dispatcher.datagrams.remove_flow(flow);
         let Some(socket) = self.stream_sockets.remove(&flow) else { return };
         let Some(stream) = self.sockets.streams.get_mut(&socket) else { return };
         if stream.pending_tuple.is_some()
@@ -382,10 +556,10 @@ mod tests {
         let call =
             plan.flows.iter().position(|it| it.service == crate::scenario::Service::Realtime);
         let mut lan = Lan::new(&plan, Host::Shop(0));
-        let (socket, tuple) = lan.sockets.connect(call.unwrap()).unwrap();
+        let (_, tuple) = lan.sockets.connect(call.unwrap()).unwrap();
         let mut answer = FlowTuple { source: tuple.destination, destination: tuple.source };
-        assert_eq!(lan.select_datagram_route(answer), (socket, None));
+        assert_eq!(lan.select_datagram_route(answer), (tuple, Route::Transparent));
         answer.source.set_port(1);
-        assert_eq!(lan.select_datagram_route(answer).0, LISTENING_SOCKET);
+        assert_eq!(lan.select_datagram_route(answer).1, Route::Connected(0));
     }
 }

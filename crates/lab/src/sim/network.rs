@@ -191,7 +191,7 @@ impl Interfaces {
                     Input::Datacenter(create_packet(topology::get_hub_inner_address(index)));
                 self.send_in_datacenter(environment, now, destination, input, outbox);
             }
-            (Role::Connector, Some(AddressOwner::Hub(_))) => {
+            (Role::Connector, Some(AddressOwner::Hub(_) | AddressOwner::Connector(_))) => {
                 self.total_bytes += size as u64;
                 let input =
                     Input::Datacenter(create_packet(topology::get_connector_address(index)));

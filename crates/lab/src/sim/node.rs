@@ -15,7 +15,7 @@ use nestgate_wire::{HostClock, Role, Timestamp};
 use super::clock::LocalClock;
 use super::cpu::Work;
 use super::deployment::Deployment;
-use super::lan::Lan;
+use super::lan::{Lan, RouterPacket};
 use super::log::set_log_context;
 use super::network::{Interfaces, Outbox, Packet};
 use super::process::{Process, ProcessInput};
@@ -58,6 +58,8 @@ pub(super) enum Input {
     Uplink { shop: usize, socket: usize, packet: Packet },
     /// A packet between a hub and a connector.
     Datacenter(Packet),
+    /// A packet between a server and a connector, from another host.
+    Router(RouterPacket),
     /// Input for whichever process is running.
     Process(ProcessInput),
     /// Input for the process with this start count only.
@@ -287,6 +289,9 @@ impl Node {
                 None
             }
             Input::Uplink { .. } | Input::Datacenter(_) => None,
+            Input::Router(packet) => {
+                return self.lan.as_mut().map_or((), |lan| lan.handle_packet(self.now, packet));
+            }
             Input::Process(input) => Some(input),
             Input::Upgrade => return self.upgrade_process(environment),
             Input::Reply(start_count, input) => (start_count == self.start_count).then_some(input),
@@ -346,8 +351,13 @@ impl Node {
             while let Some(event) =
                 self.process.as_mut().and_then(|p| p.machine.get_gateway().poll_event())
             {
-                must_advance |=
-                    matches!(event, Event::Datagram { .. } | Event::ConfirmationRequested(_));
+                must_advance |= matches!(
+                    event,
+                    Event::Datagram { .. }
+                        | Event::ConfirmationRequested(_)
+                        | Event::PassedPacket { .. }
+                        | Event::LookupRequested(_)
+                );
                 is_drained |= matches!(event, Event::Drained);
                 self.handle_event(local_now, event);
             }
@@ -355,7 +365,14 @@ impl Node {
         if has_run {
             self.transmit_packets(environment, local_now);
         }
-        let application_timeout = self.lan.as_ref().map(|lan| lan.application.poll_timeout());
+        for (index, packet) in self.lan.iter_mut().flat_map(|lan| lan.routed_packets.drain(..)) {
+            let (time, target) = (
+                self.now + environment.datacenter_delay,
+                GatewayIndex { role: Role::Connector, index },
+            );
+            self.outbox.datacenter_inputs.push((time, target, Input::Router(packet)));
+        }
+        let application_timeout = self.lan.as_ref().map(Lan::poll_timeout);
         let turn_time = noise.get_resume_time(self.gateway, self.get_turn_time().max(self.now));
         self.wake_time = turn_time.min(application_timeout.unwrap_or(Timestamp::MAX));
         if is_drained {

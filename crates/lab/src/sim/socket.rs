@@ -8,11 +8,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use nestgate_node::{FlowHandle, OpenRetry};
-use nestgate_wire::{FlowTuple, Timestamp};
+use nestgate_wire::{FlowTuple, Timestamp, Transport};
 use rustc_hash::FxHashMap;
 
+use super::tcp::Connection;
 use crate::history::Host;
-use crate::scenario::{Plan, Service};
+use crate::scenario::{Plan, RoutedTransport, Service};
 use crate::topology;
 use crate::workload::{SocketId, Sockets};
 
@@ -22,14 +23,14 @@ pub(super) const SEND_BUFFER_BYTES: usize = 256_000;
 pub(super) const RECEIVE_QUEUE_BYTES: usize = 128 * 1024;
 /// That queue plus the gateway's send buffer, which is lost when the gateway is killed.
 pub(super) const INBOUND_BYTES: usize = RECEIVE_QUEUE_BYTES + 128 * 1024;
-/// The datagrams that wait for a paused gateway. More are dropped.
-const MAX_WAITING_DATAGRAMS: usize = 4096;
+/// The listening UDP socket of the applications. Other sockets are numbered from 1.
+pub(super) const LISTENING_SOCKET: SocketId = SocketId(0);
 /// Source ports are allocated in rotation from the upper half of the port range.
 const SOURCE_PORT_COUNT: u64 = 32_768;
 
 pub(super) struct HostSockets {
-    plan: Arc<Plan>,
-    host: Host,
+    pub(super) plan: Arc<Plan>,
+    pub(super) host: Host,
     pub(super) now: Timestamp,
     /// Whether the gateway process exists. It may be paused.
     pub(super) is_gateway_alive: bool,
@@ -37,14 +38,26 @@ pub(super) struct HostSockets {
     pub(super) streams: FxHashMap<SocketId, Stream>,
     /// The streams for which the gateway's driver has work.
     pub(super) dirty_streams: VecDeque<SocketId>,
-    /// The addresses of the connected UDP sockets.
-    pub(super) datagram_tuples: FxHashMap<SocketId, FlowTuple>,
-    pub(super) sent_datagrams: VecDeque<SentDatagram>,
+    /// The routed streams whose application has used its socket.
+    pub(super) dirty_connections: VecDeque<SocketId>,
+    /// The addresses with which each connected UDP socket sends, and the reverse map.
+    datagram_tuples: FxHashMap<SocketId, FlowTuple>,
+    pub(super) datagram_sockets: FxHashMap<FlowTuple, SocketId>,
+    /// The address to which each peer of the listening UDP socket has sent.
+    pub(super) local_addresses: FxHashMap<SocketAddr, SocketAddr>,
+    /// What the applications have sent at this instant.
+    pub(super) sent_packets: Vec<LanPacket>,
 }
 
-/// One TCP connection between an application and the gateway.
+/// One TCP connection between an application and the gateway, or else the far application.
 #[derive(Default)]
 pub(super) struct Stream {
+    /// Present if the stream is routed. It then takes the role of the gateway.
+    pub(super) connection: Option<Box<Connection>>,
+    /// Whether that has received a SYN, and no application has accepted it.
+    pub(super) is_half_open: bool,
+    /// The earliest time for which it is among the timers.
+    pub(super) timer_at: Option<Timestamp>,
     /// The addresses of a connection whose SYN the gateway holds.
     pub(super) pending_tuple: Option<FlowTuple>,
     pub(super) retry: OpenRetry,
@@ -66,13 +79,12 @@ pub(super) struct Stream {
     pub(super) is_confirmation_deferred: bool,
 }
 
-/// A datagram from an application that the gateway has not read.
-pub(super) struct SentDatagram {
-    /// The kernel's receive timestamp; `None` if the wall clock has stepped since.
-    pub(super) received_at: Option<Timestamp>,
-    pub(super) socket: SocketId,
-    pub(super) destination: Option<SocketAddr>,
-    pub(super) payload: Vec<u8>,
+/// What travels between an application and a gateway outside proxied TCP.
+pub(super) enum LanPacket {
+    /// A real-time datagram. Without `is_intercepted`, it is for a connected socket of the gateway.
+    Datagram { tuple: FlowTuple, payload: Vec<u8>, is_intercepted: bool },
+    /// An IP packet of a routed connection.
+    Routed(Vec<u8>),
 }
 
 impl HostSockets {
@@ -86,7 +98,10 @@ impl HostSockets {
             streams: FxHashMap::default(),
             dirty_streams: VecDeque::new(),
             datagram_tuples: FxHashMap::default(),
-            sent_datagrams: VecDeque::new(),
+            dirty_connections: VecDeque::new(),
+            datagram_sockets: FxHashMap::default(),
+            local_addresses: FxHashMap::default(),
+            sent_packets: Vec::new(),
         }
     }
 
@@ -106,13 +121,20 @@ impl HostSockets {
         (SocketId(self.next_socket), (address, port).into())
     }
 
-    /// Schedules a stream for the gateway's driver.
+    /// Schedules a stream for the gateway's driver, or for its routed connection.
     pub(super) fn mark_dirty(&mut self, socket: SocketId) {
         if let Some(stream) = self.streams.get_mut(&socket)
             && !std::mem::replace(&mut stream.is_dirty, true)
         {
-            self.dirty_streams.push_back(socket);
+            let is_routed = stream.connection.is_some();
+            if is_routed { &mut self.dirty_connections } else { &mut self.dirty_streams }
+                .push_back(socket);
         }
+    }
+
+    /// Whether this host reaches the shops through a router, and so through any connector.
+    pub(super) fn has_router(&self) -> bool {
+        matches!(self.host, Host::Connector(_)) && self.plan.get_pool_route().is_some()
     }
 
     fn get_stream(&mut self, socket: SocketId) -> io::Result<&mut Stream> {
@@ -149,14 +171,22 @@ impl Sockets for HostSockets {
             Host::Shop(_) => topology::APPLICATION_ADDRESS,
             Host::Connector(_) => topology::get_device_address(flow.shop),
         };
-        let destination = (address, *topology::get_class_ports(flow.class).start()).into();
+        let destination = (address, topology::get_flow_port(flow)).into();
         let tuple = FlowTuple { source, destination };
         if flow.service == Service::Realtime {
             self.datagram_tuples.insert(socket, tuple);
+            self.datagram_sockets.insert(tuple, socket);
             return Ok((socket, tuple));
         }
         let mut stream = Stream { pending_tuple: Some(tuple), ..Stream::default() };
-        if !self.is_gateway_alive {
+        if let Some(routed) = flow.traffic.routed {
+            let transport =
+                if routed == RoutedTransport::Tcp { Transport::Tcp } else { Transport::Udp };
+            stream = Stream {
+                connection: Some(Box::new(Connection::new(tuple, transport))),
+                ..Stream::default()
+            };
+        } else if !self.is_gateway_alive {
             stream.reset();
         }
         self.streams.insert(socket, stream);
@@ -166,7 +196,9 @@ impl Sockets for HostSockets {
 
     fn write(&mut self, socket: SocketId, data: &[u8]) -> io::Result<usize> {
         let stream = self.get_writable_stream(socket)?;
-        if stream.pending_tuple.is_some() {
+        if stream.pending_tuple.is_some()
+            || stream.connection.as_ref().is_some_and(|it| !it.is_established())
+        {
             return Err(ErrorKind::WouldBlock.into());
         }
         let length = data.len().min(SEND_BUFFER_BYTES - stream.outbound.len());
@@ -192,7 +224,7 @@ impl Sockets for HostSockets {
         let length = buffer.len().min(stream.inbound.len());
         stream.inbound.read_exact(&mut buffer[..length])?;
         stream.read_bytes += length as u64;
-        if was_queue_full {
+        if was_queue_full || stream.connection.is_some() {
             self.mark_dirty(socket);
         }
         Ok(length)
@@ -218,18 +250,21 @@ impl Sockets for HostSockets {
         payload: &[u8],
         _deadline: Timestamp,
     ) -> io::Result<()> {
-        if !self.is_gateway_alive {
+        if !self.is_gateway_alive && !self.has_router() {
             return Err(ErrorKind::ConnectionRefused.into());
         }
-        if self.sent_datagrams.len() < MAX_WAITING_DATAGRAMS {
-            let (received_at, payload) = (Some(self.now), payload.to_vec());
-            self.sent_datagrams.push_back(SentDatagram {
-                received_at,
-                socket,
-                destination,
-                payload,
-            });
-        }
+        let tuple = match destination {
+            None => self.datagram_tuples[&socket],
+            Some(destination) => {
+                FlowTuple { source: self.local_addresses[&destination], destination }
+            }
+        };
+        let is_intercepted = destination.is_none() || self.plan.get_pool_route().is_some();
+        self.sent_packets.push(LanPacket::Datagram {
+            tuple,
+            payload: payload.to_vec(),
+            is_intercepted,
+        });
         Ok(())
     }
 }

@@ -57,7 +57,7 @@ pub(super) fn draw_payment_gap(flow: &FlowPlan, arrivals: &mut Xoshiro256PlusPlu
 /// The direction of a camera or of a bulk flow's files; `None` if both ends send.
 pub fn get_data_direction(flow: &FlowPlan) -> Option<Direction> {
     match flow.class {
-        Class::Video => Some(Direction::Up),
+        Class::Video => flow.traffic.direction.or(Some(Direction::Up)),
         Class::Bulk => flow.traffic.direction,
         Class::Payment | Class::Voice => None,
     }

@@ -35,7 +35,9 @@ pub(super) fn check_streams(shop: &ShopHistory<'_>, findings: &mut Findings) {
     for (position, (plan, flow)) in shop.flows.iter().enumerate() {
         for (number, connection) in &flow.connections {
             let describe = || format!("{} connection {number}", shop.describe_flow(position));
-            findings.connection_count += connection.accept_count as u64;
+            if plan.traffic.routed.is_none() {
+                findings.connection_count += connection.accept_count as u64;
+            }
             if connection.accept_count > 1 {
                 let time = connection.streams.iter().find_map(|s| s.opened_at).unwrap_or(0.0);
                 let detail =
