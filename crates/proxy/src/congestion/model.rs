@@ -157,6 +157,13 @@ impl PathModel {
         self.is_wired && self.queued_report_count < weight * MAX_HOLD_REPORTS
     }
 
+    /// Whether this sender's rate can have caused the queue. Routed flows are clocked by their own
+    /// acknowledgements, so their backlog stands in the link, and never waits for a faster pacer.
+    pub(super) fn can_fill_queue(&self) -> bool {
+        !self.sample.is_app_limited()
+            || (self.carries_routed && self.queued_report_count > MAX_HOLD_REPORTS)
+    }
+
     /// How far elastic traffic gives way to real-time traffic, from 0 to 1. That shortens no hold.
     pub(super) fn get_spike_backoff(&self) -> f64 {
         if self.is_wired { 0.0 } else { self.get_realtime_spike_level() }

@@ -68,7 +68,7 @@ impl State {
             || model.is_overloaded()
             || (model.get_excess_delay() > STARTUP_JITTER_MARGIN * model.jitter
                 && !model.is_queue_empty
-                && !model.sample.is_app_limited());
+                && model.can_fill_queue());
         let loop_delay = Duration::from_secs_f64(model.loop_delay);
         let hold_time = loop_delay.max(PROBE_RTT_HOLD);
         let refill_time = loop_delay.mul_f64(MAX_REFILL_ROUNDS).min(MAX_REFILL_TIME);
