@@ -47,6 +47,10 @@ pub(super) fn run_on_cluster(
     cluster: Cluster,
     mut handle_record: impl FnMut(&Record) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !plan.has_routed_flows(),
+        "traffic with the key `routed` runs only in `lab sim`"
+    );
     let (sender, receiver) = mpsc::channel::<Vec<Record>>();
     thread::scope(|scope| {
         let runner = scope.spawn(move || run_testbed(sandbox, plan, options, cluster, &sender));
