@@ -182,6 +182,8 @@ pub enum IcmpError {
     HostUnreachable,
     /// No route leads to the destination.
     NetworkUnreachable,
+    /// Nothing listens on the port.
+    PortUnreachable,
     /// The policy or a firewall denies it.
     Prohibited,
     /// It exceeds an MTU.
@@ -191,48 +193,46 @@ pub enum IcmpError {
     },
 }
 
-/// Why the destination of a packet is unreachable.
-#[derive(Clone, Copy)]
-pub enum UnreachableCode {
-    /// No path leads to the host.
-    Host,
-    /// Nothing listens on the port.
-    Port,
-    /// The policy denies the flow.
-    Prohibited,
+impl IcmpError {
+    /// Its type and code in ICMP for IPv4, and in ICMPv6.
+    pub fn to_icmp_types(self) -> (Icmpv4Type, Icmpv6Type) {
+        use icmpv4::DestUnreachableHeader as V4;
+        use icmpv6::DestUnreachableCode as V6;
+        let unreachable = Icmpv6Type::DestinationUnreachable;
+        let (code_v4, type_v6) = match self {
+            Self::HostUnreachable => (V4::Host, unreachable(V6::Address)),
+            Self::NetworkUnreachable => (V4::Network, unreachable(V6::NoRoute)),
+            Self::PortUnreachable => (V4::Port, unreachable(V6::Port)),
+            Self::Prohibited => (V4::FilterProhibited, unreachable(V6::Prohibited)),
+            Self::TooBig { mtu } => (
+                V4::FragmentationNeeded { next_hop_mtu: mtu },
+                Icmpv6Type::PacketTooBig { mtu: mtu.into() },
+            ),
+        };
+        (Icmpv4Type::DestinationUnreachable(code_v4), type_v6)
+    }
 }
 
 /// The error that a router or a firewall at the destination of `packet` would send.
 pub fn build_unreachable_error(
     headers: &PacketHeaders,
     packet: &[u8],
-    code: UnreachableCode,
+    code: IcmpError,
 ) -> Option<Vec<u8>> {
     if !headers.permits_icmp_error() {
         return None;
     }
     let (mut error, quote) = (Vec::new(), &packet[..packet.len().min(QUOTE_LENGTH)]);
-    let (code_v4, code_v6) = match code {
-        UnreachableCode::Host => {
-            (icmpv4::DestUnreachableHeader::Host, icmpv6::DestUnreachableCode::Address)
-        }
-        UnreachableCode::Port => {
-            (icmpv4::DestUnreachableHeader::Port, icmpv6::DestUnreachableCode::Port)
-        }
-        UnreachableCode::Prohibited => (
-            icmpv4::DestUnreachableHeader::FilterProhibited,
-            icmpv6::DestUnreachableCode::Prohibited,
-        ),
-    };
+    let (type_v4, type_v6) = code.to_icmp_types();
     let result = match (headers.tuple.destination.ip(), headers.tuple.source.ip()) {
         (IpAddr::V4(from), IpAddr::V4(to)) => {
             PacketBuilder::ipv4(from.octets(), to.octets(), ERROR_HOP_LIMIT)
-                .icmpv4(Icmpv4Type::DestinationUnreachable(code_v4))
+                .icmpv4(type_v4)
                 .write(&mut error, quote)
         }
         (IpAddr::V6(from), IpAddr::V6(to)) => {
             PacketBuilder::ipv6(from.octets(), to.octets(), ERROR_HOP_LIMIT)
-                .icmpv6(Icmpv6Type::DestinationUnreachable(code_v6))
+                .icmpv6(type_v6)
                 .write(&mut error, quote)
         }
         _ => return None,

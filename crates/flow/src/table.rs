@@ -83,6 +83,11 @@ impl AllowedPacket {
         self.tracked.filter(|_| self.kind != PacketKind::Opening)
     }
 
+    /// Whether the previous packet with its addresses was routed.
+    pub fn has_routed_flow(&self) -> bool {
+        self.tracked.is_some_and(|flow| !flow.is_proxied)
+    }
+
     /// At a connector: the hash of the opener's group, if the shop's process `instance` needs that to
     /// classify the flow and has not been sent it.
     pub fn find_unannounced_group(&self, instance: Option<u64>) -> Option<u64> {

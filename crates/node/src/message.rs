@@ -88,9 +88,9 @@ pub(crate) enum Message {
     /// Either way between hub and shop: a part of an operator's diagnosis.
     Diagnostic(DiagnosticMessage),
     /// Connector to connector: asks what it has of a flow.
-    PoolLookup(crate::claim::Question),
+    PoolLookup(crate::lookup::Question),
     /// The answer to a [`PoolLookup`](Self::PoolLookup).
-    PoolClaim { question: crate::claim::Question, claim: crate::claim::Claim },
+    PoolAnswer { question: crate::lookup::Question, status: crate::lookup::FlowStatus },
     /// Connector to the other connectors, which forward it to `hub`: this run of a worker cannot reach
     /// that hub, but has not exited.
     ConnectorAlive { connector: GatewayId, worker_index: u16, run_id: u64, hub: GatewayId },

@@ -28,11 +28,11 @@ use super::Connector;
 use super::downlink::Downlink;
 use super::pool::{OutgoingPacket, Pool};
 use super::pool_control::PoolControl;
-use crate::claim::{
-    Claim, FlowPresence, LookupKey, LookupKind, LookupRequest, Question, ShopReach, Verdict,
+use crate::dialer::LocalIdentity;
+use crate::lookup::{
+    FlowPresence, FlowStatus, LookupKey, LookupKind, LookupRequest, Question, ShopReach, Verdict,
     select_owner,
 };
-use crate::dialer::LocalIdentity;
 use crate::{Event, PacketHeaders, PoolHop, PoolPacket, ReceivedPacket, select_worker};
 use nestgate_flow::FlowKey;
 
@@ -61,7 +61,7 @@ pub(super) struct Ownership {
 pub(super) struct LookupAnswer {
     pub(super) connector: GatewayId,
     pub(super) question: Question,
-    pub(super) claim: Claim,
+    pub(super) status: FlowStatus,
 }
 
 impl Ownership {
@@ -79,9 +79,9 @@ impl Ownership {
         events: &mut VecDeque<Event>,
     ) -> Result<(), DropCause> {
         let result = self.pool.handle_packet(now, identity, packet, events);
-        for LookupAnswer { connector, question, claim } in self.pool.answers.drain(..) {
+        for LookupAnswer { connector, question, status } in self.pool.answers.drain(..) {
             let queried_at = Timestamp::from_nanos(question.sent_nanos).min(now);
-            self.lookups.handle_answer(question.key, Answer { connector, claim, queried_at });
+            self.lookups.handle_answer(question.key, Answer { connector, status, queried_at });
         }
         result
     }
@@ -207,9 +207,9 @@ impl Connector {
         }
         let lookup = lookups.find_lookup(&key);
         let started_at = lookup.and_then(|lookup| lookup.started_at).unwrap_or(now);
-        let (headers, own_claim) = (key.build_headers(0), Claim::default());
+        let (headers, own_status) = (key.build_headers(0), FlowStatus::default());
         let attempt =
-            LookupAttempt { key, headers, shop, own_claim, started_at, is_from_host: false };
+            LookupAttempt { key, headers, shop, own_status, started_at, is_from_host: false };
         let verdict = self.decide_lookup(now, &attempt, false);
         let lookups = &mut self.ownership.as_mut()?.lookups;
         if verdict == Ok(Verdict::Wait) && !attempt.has_expired(now) {
@@ -228,8 +228,8 @@ impl Connector {
         presence: FlowPresence,
     ) {
         let Question { key, traffic_class, .. } = request.question;
-        let claim = self.build_claim(now, key, &key.build_headers(traffic_class), presence);
-        self.ownership.iter_mut().for_each(|it| it.pool.send_answer(request, claim));
+        let status = self.build_status(now, key, &key.build_headers(traffic_class), presence);
+        self.ownership.iter_mut().for_each(|it| it.pool.send_answer(request, status));
     }
 
     pub(super) fn maintain_ownership(&mut self, now: Timestamp) {
@@ -271,9 +271,9 @@ impl Connector {
             }
             None => return Ok(false),
         };
-        let own_claim = self.build_claim(now, key, &headers, packet.presence);
+        let own_status = self.build_status(now, key, &headers, packet.presence);
         let started_at = packet.hop.held_at.unwrap_or(now);
-        let attempt = LookupAttempt { key, headers, shop, own_claim, started_at, is_from_host };
+        let attempt = LookupAttempt { key, headers, shop, own_status, started_at, is_from_host };
         let result = self.route_packet(now, &attempt, packet);
         if result.is_err()
             && !packet.is_stream
@@ -293,7 +293,7 @@ impl Connector {
         attempt: &LookupAttempt,
         packet: PoolPacket<'_>,
     ) -> Result<bool, DropCause> {
-        let LookupAttempt { key, shop, own_claim, started_at, .. } = *attempt;
+        let LookupAttempt { key, shop, own_status, started_at, .. } = *attempt;
         let ownership = self.ownership.as_mut().ok_or(DropCause::NoRoute)?;
         let was_held = packet.hop.held_at.is_some();
         if key.kind == LookupKind::Syn && !was_held {
@@ -311,7 +311,7 @@ impl Connector {
                 ownership.ask_respondents(now, attempt, &[]).or(Err(DropCause::NoRoute))?;
                 Verdict::Wait
             }
-        } else if own_claim.is_conclusive(key.kind) {
+        } else if own_status.is_conclusive(key.kind) {
             ownership.lookups.close_lookup(key);
             return Ok(false);
         } else if ownership.lookups.is_local(now, key) {
@@ -401,51 +401,50 @@ impl Connector {
         self.policy.roster.as_ref()?.find_id_by_address(key.tuple.destination.ip())
     }
 
-    fn build_claim(
+    fn build_status(
         &self,
         now: Timestamp,
         key: LookupKey,
         headers: &PacketHeaders,
         presence: FlowPresence,
-    ) -> Claim {
-        let mut claim = Claim { presence, ..Claim::default() };
+    ) -> FlowStatus {
+        let mut status = FlowStatus { presence, ..FlowStatus::default() };
         // The connection was routed before a reload. A proxied one with its addresses would be newer.
         if key.kind == LookupKind::Segment
             && presence == FlowPresence::Absent
             && self.sessions.has_routed_flow(now, headers)
         {
-            claim.presence = FlowPresence::Closed;
+            status.presence = FlowPresence::Closed;
         }
         if key.kind == LookupKind::Handshake
             && self.ownership.as_ref().is_some_and(|it| it.lookups.is_syn_answered(key))
         {
-            claim.presence = FlowPresence::Open;
+            status.presence = FlowPresence::Open;
         }
         if !matches!(key.kind, LookupKind::Datagram | LookupKind::Syn) {
-            return claim;
+            return status;
         }
         let Some((shop, ownership)) = self.find_shop(key).zip(self.ownership.as_ref()) else {
-            return claim;
+            return status;
         };
         let peer = self.sessions.find_index(shop).map(|index| &self.sessions.peers[index]);
-        claim.reach =
+        status.reach =
             peer.and_then(|peer| ownership.paths.get_reach(now, peer)).unwrap_or_else(|| {
                 let has_hub = self.hubs.legs.iter().any(|(_, leg)| leg.dialer.is_working());
                 if has_hub { ShopReach::NoPath } else { ShopReach::NoHub }
             });
         if key.kind == LookupKind::Datagram
             && presence == FlowPresence::Absent
-            && self.sessions.has_routed_flow(now, headers)
-            && !self.sessions.needs_other_connector(now, shop, headers)
+            && self.sessions.keeps_routed_flow(now, shop, headers)
         {
-            claim.presence = FlowPresence::Held;
+            status.presence = FlowPresence::Held;
         }
-        claim.is_draining = self.sessions.is_draining;
+        status.is_draining = self.sessions.is_draining;
         let transport = if key.kind == LookupKind::Syn { Transport::Tcp } else { Transport::Udp };
-        claim.can_open = !claim.is_conclusive(key.kind)
-            && (!claim.is_draining || self.sessions.admits_late_opening(now, transport))
+        status.can_open = !status.is_conclusive(key.kind)
+            && (!status.is_draining || self.sessions.admits_late_opening(now, transport))
             && self.can_open_flow(shop, headers);
-        claim
+        status
     }
 
     fn can_open_flow(&self, shop: GatewayId, headers: &PacketHeaders) -> bool {

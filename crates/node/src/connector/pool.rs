@@ -30,9 +30,9 @@ use self::members::{Member, Members};
 use self::order::ReorderDetector;
 use self::receipts::{LinkReceipts, UnconfirmedPackets};
 use super::ownership::LookupAnswer;
-use crate::claim::{Claim, LookupRequest, Question};
 use crate::dialer::{Dialer, LocalIdentity};
 use crate::leg_keepalive::{UNUSED_KEEPALIVE, compute_unused_keepalive, set_keepalive};
+use crate::lookup::{FlowStatus, LookupRequest, Question};
 use crate::message::{Message, PoolMember};
 use crate::{Event, PoolHop, ReceivedPacket, Transmit, select_worker};
 
@@ -320,8 +320,8 @@ impl Pool {
         }
     }
 
-    pub(super) fn send_answer(&mut self, request: LookupRequest, claim: Claim) {
-        self.inbound[usize::from(request.is_relayed)].send_answer(request, claim);
+    pub(super) fn send_answer(&mut self, request: LookupRequest, status: FlowStatus) {
+        self.inbound[usize::from(request.is_relayed)].send_answer(request, status);
     }
 
     /// Sends `message` to the workers that have dialled this one.
@@ -435,8 +435,8 @@ impl Pool {
                 Ok(report @ Message::ConnectorAlive { connector: id, .. }) if id == connector => {
                     self.alive_reports.push(report);
                 }
-                Ok(Message::PoolClaim { question, claim }) => {
-                    self.answers.push(LookupAnswer { connector, question, claim });
+                Ok(Message::PoolAnswer { question, status }) => {
+                    self.answers.push(LookupAnswer { connector, question, status });
                 }
                 _ => {}
             }

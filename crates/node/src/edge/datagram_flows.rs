@@ -1,6 +1,6 @@
 //! Authorizes proxied flows. A datagram flow takes the opener and the class of its entry in the flow table.
 
-use nestgate_flow::{FlowKey, TrackedFlow, UnreachableCode, reverse_tuple};
+use nestgate_flow::{FlowKey, IcmpError, TrackedFlow, reverse_tuple};
 use nestgate_policy::Protocol;
 use nestgate_proxy::{FlowOpening, FlowProfile, FlowSummary};
 use nestgate_wire::{FlowTuple, ResetReason, Timestamp, Transport};
@@ -30,7 +30,7 @@ impl<State> SessionTable<State> {
                 self.deny_packet(now, index, &headers, is_local);
                 // The shop reports the flow's datagrams only as undelivered.
                 if !is_local && self.is_prohibited_between_shops(index, key) {
-                    self.send_flow_error(now, index, tuple, UnreachableCode::Prohibited);
+                    self.send_flow_error(now, index, tuple, IcmpError::Prohibited);
                 }
                 return None;
             };

@@ -2,10 +2,9 @@
 
 use std::net::IpAddr;
 
-use etherparse::PacketBuilder;
 use nestgate_flow::{
-    AllowedPacket, Carrier, Direction, FlowKey, UnreachableCode, build_unreachable_error,
-    parse_source_address, reverse_tuple,
+    AllowedPacket, Carrier, Direction, FlowKey, IcmpError, build_udp_packet,
+    build_unreachable_error, parse_source_address, reverse_tuple,
 };
 use nestgate_policy::{Decision, Protocol};
 use nestgate_proxy::{FlowProfile, Side};
@@ -49,17 +48,23 @@ impl<State> SessionTable<State> {
         Some(self.apply_budget_exemption(index, &packet.key, profile))
     }
 
-    /// At a connector: whether the policy allows a packet for `shop`, but only through other connectors.
-    pub(crate) fn needs_other_connector(
+    /// At a connector: whether it has routed the flow of a packet for `shop`, unless the policy now
+    /// allows that flow only through other connectors.
+    pub(crate) fn keeps_routed_flow(
         &self,
         now: Timestamp,
         shop: GatewayId,
         headers: &PacketHeaders,
     ) -> bool {
-        self.find_index(shop).is_some_and(|index| {
-            let packet = self.classify_packet(now, index, headers, true);
-            packet.is_some_and(|packet| self.authorize_packet(index, &packet).is_none())
-        })
+        let index = self.find_index(shop);
+        match index
+            .and_then(|index| Some((index, self.classify_packet(now, index, headers, true)?)))
+        {
+            Some((index, packet)) => {
+                packet.has_routed_flow() && self.authorize_packet(index, &packet).is_some()
+            }
+            None => self.has_routed_flow(now, headers),
+        }
     }
 
     /// See [`Edge::has_routed_flow`](crate::Edge::has_routed_flow).
@@ -74,7 +79,7 @@ impl<State> SessionTable<State> {
     pub(crate) fn report_closed_port(&mut self, now: Timestamp, flow: FlowHandle) -> Option<()> {
         let (index, id) = *self.flows.get(&flow)?;
         let tuple = self.peers[index].session.flows.get_opening(id)?.tuple;
-        self.send_flow_error(now, index, tuple, UnreachableCode::Port)
+        self.send_flow_error(now, index, tuple, IcmpError::PortUnreachable)
     }
 
     /// Sends the source of a datagram flow an error with `code` that quotes an empty datagram.
@@ -82,21 +87,11 @@ impl<State> SessionTable<State> {
         &mut self,
         now: Timestamp,
         index: usize,
-        FlowTuple { source, destination }: FlowTuple,
-        code: UnreachableCode,
+        tuple: FlowTuple,
+        code: IcmpError,
     ) -> Option<()> {
-        let builder = match (source.ip(), destination.ip()) {
-            (from, _) if from.is_unspecified() => return None,
-            (IpAddr::V4(from), IpAddr::V4(to)) => {
-                PacketBuilder::ipv4(from.octets(), to.octets(), 1)
-            }
-            (IpAddr::V6(from), IpAddr::V6(to)) => {
-                PacketBuilder::ipv6(from.octets(), to.octets(), 1)
-            }
-            _ => return None,
-        };
-        let mut quote = Vec::new();
-        builder.udp(source.port(), destination.port()).write(&mut quote, &[]).ok()?;
+        let quote =
+            build_udp_packet(tuple, 0, 0, &[]).filter(|_| !tuple.source.ip().is_unspecified())?;
         self.send_error(now, index, &PacketHeaders::parse(&quote)?, &quote, code);
         Some(())
     }
@@ -176,7 +171,7 @@ impl<State> SessionTable<State> {
         }
         if let Some(allowed) = self.classify_packet(now, index, &headers, false) {
             if allowed.is_realtime() && self.is_bypass_refused(now, index, &allowed) {
-                self.send_error(now, index, &headers, packet, UnreachableCode::Host);
+                self.send_error(now, index, &headers, packet, IcmpError::HostUnreachable);
                 return None;
             }
             if self.admit_packet(now, index, &allowed, packet).is_some() {
@@ -188,9 +183,9 @@ impl<State> SessionTable<State> {
         // A shop cannot know that some packets are denied, such as one for another shop's segment.
         let is_from_shop = self.get_classifier(index)?.is_shop_address(headers.tuple.source.ip());
         let code = match (self.side, is_from_shop) {
-            (Side::Connector, true) => UnreachableCode::Prohibited,
+            (Side::Connector, true) => IcmpError::Prohibited,
             // A shop may only lack the connector's version yet, so its error must end no socket.
-            (Side::Shop, false) if headers.protocol != Protocol::TCP => UnreachableCode::Host,
+            (Side::Shop, false) if headers.protocol != Protocol::TCP => IcmpError::HostUnreachable,
             _ => return None,
         };
         self.send_error(now, index, &headers, packet, code);
@@ -225,7 +220,7 @@ impl<State> SessionTable<State> {
         index: usize,
         headers: &PacketHeaders,
         packet: &[u8],
-        code: UnreachableCode,
+        code: IcmpError,
     ) {
         let Some(error) = build_unreachable_error(headers, packet, code) else { return };
         let session = &mut self.peers[index].session;

@@ -4,8 +4,7 @@ use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use etherparse::{
-    Icmpv4Header, Icmpv4Type, Icmpv6Header, Icmpv6Type, IpNumber, IpSlice, Ipv4Header, Ipv6Header,
-    UdpHeader, icmpv4, icmpv6,
+    Icmpv4Header, Icmpv6Header, IpNumber, IpSlice, Ipv4Header, Ipv6Header, UdpHeader,
 };
 use nestgate_flow::{IcmpError, build_udp_packet, fragment_udp_packet};
 use nestgate_wire::packet::Priority;
@@ -185,32 +184,12 @@ impl RawSockets {
     pub(crate) fn report_packet(&self, sender: IpAddr, packet: &[u8], error: IcmpError) {
         let Some(socket) = &self.icmp[usize::from(sender.is_ipv6())] else { return };
         let quote = &packet[..packet.len().min(MAX_QUOTE_LENGTH)];
-        let header = if sender.is_ipv4() {
-            let code = match error {
-                IcmpError::HostUnreachable => icmpv4::DestUnreachableHeader::Host,
-                IcmpError::NetworkUnreachable => icmpv4::DestUnreachableHeader::Network,
-                IcmpError::Prohibited => icmpv4::DestUnreachableHeader::FilterProhibited,
-                IcmpError::TooBig { mtu } => {
-                    icmpv4::DestUnreachableHeader::FragmentationNeeded { next_hop_mtu: mtu }
-                }
-            };
-            let kind = Icmpv4Type::DestinationUnreachable(code);
-            Icmpv4Header::with_checksum(kind, quote).to_bytes().to_vec()
-        } else {
+        let header = match error.to_icmp_types() {
+            (kind, _) if sender.is_ipv4() => {
+                Icmpv4Header::with_checksum(kind, quote).to_bytes().to_vec()
+            }
             // The kernel computes ICMPv6 checksums.
-            let kind = match error {
-                IcmpError::HostUnreachable => {
-                    Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::Address)
-                }
-                IcmpError::NetworkUnreachable => {
-                    Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::NoRoute)
-                }
-                IcmpError::Prohibited => {
-                    Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::Prohibited)
-                }
-                IcmpError::TooBig { mtu } => Icmpv6Type::PacketTooBig { mtu: mtu.into() },
-            };
-            Icmpv6Header::new(kind).to_bytes().to_vec()
+            (_, kind) => Icmpv6Header::new(kind).to_bytes().to_vec(),
         };
         let slices = [IoSlice::new(&header), IoSlice::new(quote)];
         if let Err(error) = socket.send_to_vectored(&slices, &SocketAddr::new(sender, 0).into()) {

@@ -6,7 +6,7 @@ use nestgate_wire::{DropCause, GatewayId, Timestamp};
 
 use super::Ownership;
 use crate::PacketHeaders;
-use crate::claim::{Claim, FlowPresence, LookupKey, LookupKind, Question, Respondent};
+use crate::lookup::{FlowPresence, FlowStatus, LookupKey, LookupKind, Question, Respondent};
 
 /// The longest wait of a TCP packet, which covers an upgrade, and of any other, whose sender must
 /// get its error within 2 s.
@@ -27,7 +27,7 @@ pub(super) struct LookupAttempt {
     pub(super) key: LookupKey,
     pub(super) headers: PacketHeaders,
     pub(super) shop: GatewayId,
-    pub(super) own_claim: Claim,
+    pub(super) own_status: FlowStatus,
     /// When its packet arrived at this connector, or when it began if it has none.
     pub(super) started_at: Timestamp,
     /// Whether the application is on this connector's host, so that no other may open the flow.
@@ -68,10 +68,10 @@ impl Ownership {
         self.lookups.find_lookup(&key)?;
         let lookup = self.lookups.open_lookup(now, key).ok()?;
         let owners = lookup.answers.iter().filter(|answer| {
-            answer.claim.is_conclusive(key.kind)
+            answer.status.is_conclusive(key.kind)
                 && self.pool.get_rtt(answer.connector, shop).is_some()
         });
-        let owner = owners.min_by_key(|it| it.claim.presence != FlowPresence::Open)?.connector;
+        let owner = owners.min_by_key(|it| it.status.presence != FlowPresence::Open)?.connector;
         if key.kind == LookupKind::Datagram && now - lookup.queried_at >= REFRESH_INTERVAL {
             lookup.queried_at = now;
             for answer in &lookup.answers {
@@ -88,7 +88,7 @@ impl Ownership {
         attempt: &LookupAttempt,
         candidates: &[GatewayId],
     ) -> Vec<Respondent> {
-        let LookupAttempt { key, shop, own_claim, started_at, is_from_host, .. } = *attempt;
+        let LookupAttempt { key, shop, own_status, started_at, is_from_host, .. } = *attempt;
         let (lookup, own_id) = (self.lookups.find_lookup(&key), self.pool.get_id());
         // A connector of another pool has the connection if a newer policy has added it to this one.
         let others = self.pool.iter_connectors().filter(|id| {
@@ -102,7 +102,7 @@ impl Ownership {
                 is_reachable: true,
                 is_awaited: true,
                 is_overdue: false,
-                claim: Some(own_claim),
+                status: Some(own_status),
                 is_fresh: true,
             };
             if id == own_id {
@@ -118,13 +118,15 @@ impl Ownership {
                 None => is_candidate,
             };
             let answer = lookup.and_then(|lookup| lookup.find_answer(id)).filter(|answer| {
-                now - answer.queried_at < ANSWER_LIFETIME || answer.claim.is_conclusive(key.kind)
+                now - answer.queried_at < ANSWER_LIFETIME || answer.status.is_conclusive(key.kind)
             });
             respondent.is_reachable = rtt.is_some();
             respondent.is_awaited = rtt.is_some() || !self.pool.has_failed(now, id, shop);
             respondent.is_overdue = now - started_at > rtt.unwrap_or_default() + ANSWER_MARGIN;
-            respondent.claim =
-                answer.map(|it| Claim { can_open: it.claim.can_open && !is_from_host, ..it.claim });
+            respondent.status = answer.map(|it| FlowStatus {
+                can_open: it.status.can_open && !is_from_host,
+                ..it.status
+            });
             respondent.is_fresh = answer.is_some_and(|it| it.queried_at >= started_at);
             can_have_flow.then_some(respondent)
         };
@@ -146,8 +148,8 @@ impl Ownership {
             let own_id = self.pool.get_id();
             for respondent in respondents.iter().filter(|it| it.id != own_id) {
                 let is_final = respondent
-                    .get_fresh_claim()
-                    .is_some_and(|claim| claim.presence != FlowPresence::Answering);
+                    .get_fresh_status()
+                    .is_some_and(|status| status.presence != FlowPresence::Answering);
                 if !is_final {
                     self.pool.send_question(
                         respondent.id,

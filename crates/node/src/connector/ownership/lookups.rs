@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nestgate_wire::{DropCause, GatewayId, SpareCapacity, Timestamp};
 
-use crate::claim::{Claim, LookupKey, LookupKind};
+use crate::lookup::{FlowStatus, LookupKey, LookupKind};
 use crate::{Event, PacketHeaders, PacketKind, PoolHop};
 
 /// The most lookups. A full table forgets those for which nothing waits, and those of stray TCP
@@ -34,7 +34,7 @@ pub(super) struct HeldPacket {
 #[derive(Clone, Copy)]
 pub(super) struct Answer {
     pub(super) connector: GatewayId,
-    pub(super) claim: Claim,
+    pub(super) status: FlowStatus,
     /// When its question left.
     pub(super) queried_at: Timestamp,
 }

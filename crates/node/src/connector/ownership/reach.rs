@@ -5,10 +5,10 @@ use std::time::Duration;
 use nestgate_wire::{GatewayId, Timestamp};
 use rustc_hash::FxHashMap;
 
-use crate::claim::ShopReach;
 use crate::connector::downlink::Downlink;
 use crate::connector::has_path;
 use crate::edge::{Peer, SessionTable};
+use crate::lookup::ShopReach;
 
 /// A path must have come or gone for this long before flows move because of it.
 const SETTLING_TIME: Duration = Duration::from_secs(1);

@@ -1,35 +1,35 @@
 use nestgate_wire::FlowTuple;
 
 use super::*;
-use crate::claim::Respondent;
+use crate::lookup::Respondent;
 
 const IDS: [GatewayId; 3] = [GatewayId(1), GatewayId(2), GatewayId(3)];
-const IDLE: Claim = Claim {
+const IDLE: FlowStatus = FlowStatus {
     presence: FlowPresence::Absent,
     reach: ShopReach::NoPath,
     can_open: true,
     is_draining: false,
 };
-const CONNECTED: Claim = Claim { reach: ShopReach::StablePath, ..IDLE };
+const CONNECTED: FlowStatus = FlowStatus { reach: ShopReach::StablePath, ..IDLE };
 
 /// Three reachable candidates with fresh answers, in the shop's order.
-fn build_respondents(claims: [Claim; 3]) -> [Respondent; 3] {
+fn build_respondents(statuses: [FlowStatus; 3]) -> [Respondent; 3] {
     std::array::from_fn(|index| Respondent {
         id: IDS[index],
         is_candidate: true,
         is_reachable: true,
         is_awaited: true,
         is_overdue: false,
-        claim: Some(claims[index]),
+        status: Some(statuses[index]),
         is_fresh: true,
     })
 }
 
 /// The index of the connector that all three select.
 #[track_caller]
-fn find_common_owner(kind: LookupKind, claims: [Claim; 3]) -> usize {
+fn find_common_owner(kind: LookupKind, statuses: [FlowStatus; 3]) -> usize {
     let owners =
-        IDS.map(|own_id| match select_owner(kind, own_id, &build_respondents(claims), true) {
+        IDS.map(|own_id| match select_owner(kind, own_id, &build_respondents(statuses), true) {
             Verdict::Local => own_id,
             Verdict::Remote(id) => id,
             Verdict::Wait => panic!("no verdict with all answers"),
@@ -45,9 +45,12 @@ fn flow_leaves_its_owner_only_for_a_connector_with_a_stable_path() {
     for kind in [LookupKind::Syn, LookupKind::Datagram] {
         for (owner_reach, other_reach) in reaches.into_iter().flat_map(|a| reaches.map(|b| (a, b)))
         {
-            let owner =
-                Claim { presence: FlowPresence::Held, reach: owner_reach, ..Claim::default() };
-            let other = Claim { reach: other_reach, ..IDLE };
+            let owner = FlowStatus {
+                presence: FlowPresence::Held,
+                reach: owner_reach,
+                ..FlowStatus::default()
+            };
+            let other = FlowStatus { reach: other_reach, ..IDLE };
             let moves = owner_reach <= NoPath && other_reach == StablePath;
             let expected = if moves { 0 } else { 1 };
             assert_eq!(
@@ -61,22 +64,24 @@ fn flow_leaves_its_owner_only_for_a_connector_with_a_stable_path() {
 
 #[test]
 fn new_flow_avoids_connectors_that_drain_or_have_no_hub() {
-    let (draining, cut_off) =
-        (Claim { is_draining: true, ..CONNECTED }, Claim { reach: ShopReach::NoHub, ..IDLE });
+    let (draining, cut_off) = (
+        FlowStatus { is_draining: true, ..CONNECTED },
+        FlowStatus { reach: ShopReach::NoHub, ..IDLE },
+    );
     for kind in [LookupKind::Syn, LookupKind::Datagram] {
         assert_eq!(find_common_owner(kind, [IDLE, IDLE, IDLE]), 0);
         assert_eq!(find_common_owner(kind, [IDLE, IDLE, CONNECTED]), 2);
         assert_eq!(find_common_owner(kind, [cut_off, IDLE, draining]), 1);
         assert_eq!(find_common_owner(kind, [draining, IDLE, cut_off]), 1);
-        let exiting = Claim { can_open: false, ..draining };
+        let exiting = FlowStatus { can_open: false, ..draining };
         assert_eq!(find_common_owner(kind, [exiting, cut_off, draining]), 2);
     }
 }
 
 #[test]
 fn time_wait_gets_a_new_connection_but_no_packet_of_an_open_one() {
-    let closed = Claim { presence: FlowPresence::Closed, ..IDLE };
-    let open = Claim { presence: FlowPresence::Open, ..IDLE };
+    let closed = FlowStatus { presence: FlowPresence::Closed, ..IDLE };
+    let open = FlowStatus { presence: FlowPresence::Open, ..IDLE };
     assert_eq!(find_common_owner(LookupKind::Syn, [CONNECTED, closed, IDLE]), 1);
     assert_eq!(find_common_owner(LookupKind::Segment, [closed, IDLE, open]), 2);
 }
@@ -89,21 +94,21 @@ fn reset_needs_a_fresh_denial_from_every_candidate() {
         select_owner(LookupKind::Segment, IDS[2], &respondents, knows_all_connectors)
     };
     let fail =
-        |it: &mut Respondent| (it.is_reachable, it.is_awaited, it.claim) = (false, false, None);
+        |it: &mut Respondent| (it.is_reachable, it.is_awaited, it.status) = (false, false, None);
     assert_eq!(decide(|_| {}, true), Verdict::Local);
     assert_eq!(decide(|_| {}, false), Verdict::Wait);
     assert_eq!(decide(|it| it.is_fresh = false, true), Verdict::Wait);
     assert_eq!(decide(fail, true), Verdict::Wait);
-    assert_eq!(decide(|it| (it.is_candidate, it.claim) = (false, None), true), Verdict::Wait);
+    assert_eq!(decide(|it| (it.is_candidate, it.status) = (false, None), true), Verdict::Wait);
 }
 
 #[test]
 fn connector_of_another_pool_does_not_deny_a_flow_whose_pool_is_down() {
-    let mut respondents = build_respondents([Claim::default(); 3]);
+    let mut respondents = build_respondents([FlowStatus::default(); 3]);
     (respondents[1].is_candidate, respondents[2].is_candidate) = (false, false);
     assert_eq!(select_owner(LookupKind::Syn, IDS[2], &respondents, true), Verdict::Local);
     respondents[0] =
-        Respondent { is_reachable: false, is_awaited: false, claim: None, ..respondents[0] };
+        Respondent { is_reachable: false, is_awaited: false, status: None, ..respondents[0] };
     assert_eq!(select_owner(LookupKind::Syn, IDS[2], &respondents, true), Verdict::Wait);
 }
 
@@ -111,7 +116,7 @@ fn connector_of_another_pool_does_not_deny_a_flow_whose_pool_is_down() {
 fn only_a_datagram_passes_over_a_slow_connector_that_is_less_preferred() {
     let decide = |kind, slow_index: usize| {
         let mut respondents = build_respondents([CONNECTED; 3]);
-        (respondents[slow_index].claim, respondents[slow_index].is_overdue) = (None, true);
+        (respondents[slow_index].status, respondents[slow_index].is_overdue) = (None, true);
         select_owner(kind, IDS[1], &respondents, true)
     };
     assert_eq!(decide(LookupKind::Datagram, 2), Verdict::Remote(IDS[0]));
@@ -122,9 +127,9 @@ fn only_a_datagram_passes_over_a_slow_connector_that_is_less_preferred() {
 #[test]
 fn two_connectors_never_answer_the_same_syn() {
     let decide = |own_index: usize, presence| {
-        let mut claims = [IDLE; 3];
-        claims[1 - own_index].presence = presence;
-        select_owner(LookupKind::Handshake, IDS[own_index], &build_respondents(claims), true)
+        let mut statuses = [IDLE; 3];
+        statuses[1 - own_index].presence = presence;
+        select_owner(LookupKind::Handshake, IDS[own_index], &build_respondents(statuses), true)
     };
     for index in [0, 1] {
         assert_eq!(decide(index, FlowPresence::Held), Verdict::Local);
@@ -219,7 +224,7 @@ fn local_datagram_flow_asks_a_larger_pool_less_often() {
         for connector in (0..connector_count).map(GatewayId) {
             table.handle_answer(
                 key,
-                Answer { connector, claim: Default::default(), queried_at: start },
+                Answer { connector, status: Default::default(), queried_at: start },
             );
         }
         table.keep_local(start, key);

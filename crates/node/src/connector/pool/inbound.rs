@@ -11,10 +11,10 @@ use rustc_hash::FxHashMap;
 
 use super::order::{ReorderDetector, SenderRun};
 use super::{PartHeader, relay};
-use crate::claim::{Claim, LookupRequest};
 use crate::hub::acceptor::{Acceptor, Admission};
 use crate::hub::peers::PeerTable;
 use crate::leg_keepalive::UNUSED_KEEPALIVE;
+use crate::lookup::{FlowStatus, LookupRequest};
 use crate::message::{Message, PoolMember, PoolReceipt};
 use crate::{Event, PoolHop, ReceivedPacket, Transmit};
 
@@ -156,10 +156,10 @@ impl InboundTunnels {
         }
     }
 
-    pub(super) fn send_answer(&mut self, request: LookupRequest, claim: Claim) {
+    pub(super) fn send_answer(&mut self, request: LookupRequest, status: FlowStatus) {
         let LookupRequest { question, connector: id, worker_index, .. } = request;
         if let Some(index) = self.senders.find_index(WorkerKey { id, worker_index }) {
-            Message::PoolClaim { question, claim }
+            Message::PoolAnswer { question, status }
                 .send(&mut self.senders.schedule_peer(index).tunnel);
         }
     }

@@ -86,7 +86,7 @@ pub(crate) enum ShopReach {
 
 /// A connector's answer to a lookup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Claim {
+pub(crate) struct FlowStatus {
     pub(crate) presence: FlowPresence,
     pub(crate) reach: ShopReach,
     /// Whether the policy lets it open the flow, and a drain leaves time for it.
@@ -106,7 +106,7 @@ pub(crate) struct Respondent {
     /// Whether a datagram has waited for its answer for as long as a call can afford.
     pub(crate) is_overdue: bool,
     /// Its latest answer, unless that has expired.
-    pub(crate) claim: Option<Claim>,
+    pub(crate) status: Option<FlowStatus>,
     /// Whether the question left after the packet had arrived. Only such an answer proves that the
     /// connector lacks the packet's flow.
     pub(crate) is_fresh: bool,
@@ -151,7 +151,7 @@ impl LookupRequest {
     }
 }
 
-impl Claim {
+impl FlowStatus {
     /// Whether the connector keeps the flow, whatever the others answer.
     pub(crate) fn is_conclusive(self, kind: LookupKind) -> bool {
         match (kind, self.presence) {
@@ -194,12 +194,12 @@ impl Claim {
 
 impl Respondent {
     /// The answer on which a packet can be sent to this connector.
-    fn get_usable_claim(&self) -> Option<Claim> {
-        self.claim.filter(|_| self.is_reachable)
+    fn get_usable_status(&self) -> Option<FlowStatus> {
+        self.status.filter(|_| self.is_reachable)
     }
 
-    pub(crate) fn get_fresh_claim(&self) -> Option<Claim> {
-        self.claim.filter(|_| self.is_fresh)
+    pub(crate) fn get_fresh_status(&self) -> Option<FlowStatus> {
+        self.status.filter(|_| self.is_fresh)
     }
 }
 
@@ -215,15 +215,15 @@ pub(crate) fn select_owner(
         return find_conflict(kind, own_id, respondents);
     }
     let ranked = respondents.iter().enumerate().filter_map(|(position, respondent)| {
-        let claim = respondent.get_usable_claim()?;
-        Some((claim.compute_rank(kind)?, position, claim))
+        let status = respondent.get_usable_status()?;
+        Some((status.compute_rank(kind)?, position, status))
     });
     let best = ranked.min_by_key(|&(rank, position, _)| (rank, position));
     let verdict = match best.map(|(_, position, _)| respondents[position].id) {
         Some(id) if id != own_id => Verdict::Remote(id),
         _ => Verdict::Local,
     };
-    if best.is_some_and(|(.., claim)| claim.is_conclusive(kind)) {
+    if best.is_some_and(|(.., status)| status.is_conclusive(kind)) {
         return verdict;
     }
     // The local kernel would answer a segment with a reset. A connector of another pool would deny
@@ -232,8 +232,8 @@ pub(crate) fn select_owner(
     let is_segment = kind == LookupKind::Segment;
     let needs_proof = best.is_none() && (is_segment || !is_candidate);
     let is_missing = |(position, respondent): (usize, &Respondent)| {
-        let has_flow = respondent.claim.is_some_and(Claim::has_flow);
-        let has_answered = respondent.claim.is_some()
+        let has_flow = respondent.status.is_some_and(FlowStatus::has_flow);
+        let has_answered = respondent.status.is_some()
             && (respondent.is_fresh || verdict != Verdict::Local)
             && (respondent.is_reachable || !has_flow);
         // A slow connector must not stop the calls of shops that prefer another.
@@ -260,7 +260,7 @@ fn find_conflict(kind: LookupKind, own_id: GatewayId, respondents: &[Respondent]
     let (mut verdict, mut is_preferred) = (Verdict::Local, true);
     for respondent in respondents {
         is_preferred &= respondent.id != own_id;
-        match respondent.get_fresh_claim().map(|claim| claim.presence) {
+        match respondent.get_fresh_status().map(|status| status.presence) {
             _ if respondent.id == own_id => {}
             None if respondent.is_awaited => verdict = Verdict::Wait,
             None | Some(FlowPresence::Absent | FlowPresence::Reserved) => {}
