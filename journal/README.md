@@ -114,6 +114,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [fast-path](fast-path.md) | three stages under the session; the call stage; prefetching and a lower fixed cost, which failed | |
 | [fast-path-uploads](fast-path-uploads.md) | the receive stage: batches, writes from the packet, confirmation at report time | |
 | [fast-path-downloads](fast-path-downloads.md) | the send stage: timers per subflow, bursts without the scheduler, reads into the send buffer | |
+| [flow-table](flow-table.md) | cached verdicts, the rule index, the dispatcher, slots for voice, and routed packets in the simulator | |
 | [fast-path-events](fast-path-events.md) | half the writes and reports of a full connector; staged prefetches; direct packets for video | |
 | [hub-datapath](hub-datapath.md) | the hub's redesigns, its receive ring, and each batching rule | partly: [priority](priority.md) has two rings |
 | [hub-fast-path](hub-fast-path.md) | prefetches that work, relaying in stages, and the cost of a lightly loaded worker | |
