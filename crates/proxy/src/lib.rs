@@ -33,7 +33,7 @@ pub use flow_descriptor::{FlowId, FlowOpening, FlowProfile, FlowSummary, RoutedO
 pub use message::HubProbe;
 pub use packet::InnerPacket;
 pub use quic::direct::is_direct_packet;
-pub use quic::segment::SegmentJoiner;
+pub use quic::segment::{SegmentJoiner, is_packet_end};
 pub use quic::subflow::{LONG_RTT, is_handshake_start};
 pub use quic::tls::Credentials;
 pub use routed::{MAX_GSO_SEGMENTS, ROUTED_MTU, RoutedQueue, SegmentLayout, complete_checksum};

@@ -3,6 +3,7 @@
 
 use nestgate_wire::{Attachment, GatewayId, ResetReason};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::flow_descriptor::{FlowId, FlowOpening, Owner, RoutedOpening};
 
@@ -132,7 +133,7 @@ pub(crate) struct Report {
     /// The bytes of flow 0 received in order.
     pub(crate) control_offset: u64,
     /// One entry for each usable subflow.
-    pub(crate) subflows: Vec<SubflowReceipt>,
+    pub(crate) subflows: SubflowReceipts,
     /// The latest datagrams that were delivered or expired.
     pub(crate) datagrams: Vec<DatagramReceipt>,
     /// Present about once per second.
@@ -149,6 +150,9 @@ pub(crate) struct Report {
     /// sender expects the same of its peer.
     pub(crate) interval_millis: u8,
 }
+
+/// Those of two paths need no allocation.
+pub(crate) type SubflowReceipts = SmallVec<[SubflowReceipt; 4]>;
 
 /// What tightens the receiver's bound of the clock offset. Times are microseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,7 +193,7 @@ pub(crate) struct PacketReceipt {
     /// Packets with lower numbers count as lost, unless an earlier receipt has confirmed them.
     pub(crate) start: u64,
     /// From `start`, the numbers of consecutive packets that are alternately received and lost.
-    pub(crate) run_lengths: Vec<u64>,
+    pub(crate) run_lengths: SmallVec<[u64; 2]>,
 }
 
 /// Consecutive datagrams with the same outcome.

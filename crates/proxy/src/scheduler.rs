@@ -18,7 +18,9 @@ use std::time::Duration;
 
 use nestgate_wire::frame::{MAX_INNER_PACKET, MIN_INNER_PACKET, RELAY_OVERHEAD};
 use nestgate_wire::packet::Priority;
-use nestgate_wire::{Class, GatewayId, MAX_PATHS, Routes, Timestamp};
+use nestgate_wire::{
+    Class, GatewayId, MAX_PATHS, Routes, Timestamp, prefetch_span, prefetch_value,
+};
 
 pub(crate) use self::burst::send_due_bursts;
 use self::chunk_writer::ChunkWriter;
@@ -66,6 +68,11 @@ pub(crate) struct PathSender {
 }
 
 impl PathSender {
+    pub(crate) fn prefetch_send_state(&self) {
+        prefetch_span(&self.pacer, &self.starvation_guards);
+        prefetch_value(&self.controller.signal);
+    }
+
     pub(crate) fn update_class_shares(&mut self, now: Timestamp) {
         self.shares.update(now);
     }

@@ -7,6 +7,7 @@ mod direct_control;
 mod handover;
 mod hubs;
 mod keyframes;
+mod prefetch;
 mod queue_budget;
 mod receive;
 mod report;

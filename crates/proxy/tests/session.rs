@@ -851,6 +851,83 @@ fn call_travels_in_direct_packets_whose_loss_the_receiver_measures() {
 }
 
 #[test]
+fn realtime_video_travels_in_direct_packets_beside_a_stream() {
+    let mut pair = Pair::new();
+    let profile = FlowProfile { class: Class::Video, realtime: true, ..PROFILE };
+    let opening = make_opening(Transport::Udp);
+    let flow = pair.sessions[SHOP].flows.open_flow(pair.now, opening, profile).unwrap();
+    let routes =
+        Routes { realtime_capable: [true; MAX_PATHS], ..*pair.sessions[SHOP].get_routes() };
+    pair.sessions[SHOP].set_routes(routes);
+    pair.start_transfer(SHOP, Class::Video, 50_000);
+    let direct_count = Cell::new(0);
+    for index in 0..100 {
+        pair.sessions[SHOP].send_datagram(pair.now, flow, pair.now, 0, &[7; 1200]).unwrap();
+        pair.run_for(40, |_, packet| {
+            let is_direct = packet.class == Class::Video && is_direct_packet(packet.payload);
+            direct_count.update(|count| count + u32::from(is_direct));
+            is_direct && index % 5 == 0
+        });
+    }
+    pair.run_for(2000, |_, _| false);
+    let mut counters = Default::default();
+    pair.sessions[SHOP].add_counters(&mut counters);
+    let video = counters[Class::Video as usize];
+    assert_eq!(
+        (direct_count.get(), video.datagrams_delivered, video.datagrams_lost),
+        (100, 80, 20)
+    );
+    assert_eq!(pair.read_lengths[CONNECTOR], 50_000);
+}
+
+#[test]
+fn full_connector_halves_the_reports_of_both_ends_except_for_payments() {
+    for (class, batch_millis, expected_count) in
+        [(Class::Bulk, 4, 20), (Class::Bulk, 8, 10), (Class::Payment, 8, 20)]
+    {
+        let mut pair = Pair::new();
+        pair.batch_times[CONNECTOR] = Duration::from_millis(batch_millis);
+        let call = pair.start_call();
+        let flows = [SHOP, CONNECTOR].map(|end| pair.open_flow(end, Transport::Tcp, class));
+        let report_counts = [Cell::new(0), Cell::new(0)];
+        for index in 0..150 {
+            for (session, flow) in pair.sessions.iter_mut().zip(flows) {
+                session.flows.write_stream(flow, &[7; 300]);
+            }
+            // Voice and the chunks are longer, and nothing confirms a delivery.
+            pair.run_call(call, 20, |end, packet| {
+                let is_report = packet.class == Class::Payment && packet.payload.len() < 172;
+                let is_counted = index >= 50 && is_report && packet.payload.len() > 50;
+                report_counts[end].update(|count| count + usize::from(is_counted));
+                false
+            });
+        }
+        let counts = report_counts.map(Cell::into_inner);
+        // A report can share a packet with a payment.
+        let is_expected = counts.iter().all(|count| count.abs_diff(expected_count) <= 1);
+        assert!(is_expected, "{class}, {batch_millis} ms: {counts:?} reports");
+    }
+}
+
+#[test]
+fn backlog_keeps_to_one_path_while_the_worker_is_short_of_cpu_time() {
+    let uses_second_path = [false, true].map(|is_short| {
+        let mut pair = Pair::new();
+        pair.start_transfer(CONNECTOR, Class::Bulk, 300_000);
+        if is_short {
+            pair.sessions[CONNECTOR].record_cpu_shortage(pair.now);
+        }
+        let has_chunks = Cell::new(false);
+        pair.run_for(900, |_, packet| {
+            has_chunks.update(|it| it || (packet.path == 1 && packet.payload.len() > 1000));
+            false
+        });
+        has_chunks.get()
+    });
+    assert_eq!(uses_second_path, [true, false]);
+}
+
+#[test]
 fn call_with_its_signals_and_reports_needs_a_turn_only_after_a_loss() {
     let mut pair = Pair::new();
     let flow = pair.start_call();

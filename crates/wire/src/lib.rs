@@ -26,7 +26,7 @@ pub use histogram::Histogram;
 pub use identifier::{Attachment, Class, GatewayId, LinkKind, MAX_PATHS, PolicyVersion, Role};
 pub use key::{KeyError, PublicKey, SecretKey, hash_with_label};
 pub use noise::create_noise_builder;
-pub use prefetch::{prefetch_span, prefetch_value};
+pub use prefetch::{prefetch_span, prefetch_start, prefetch_value};
 pub use rate_limit::RateLimits;
 pub use record::{MAX_RECORD_BODY, RecordError, decode_record_body, encode_record, split_record};
 pub use route::{

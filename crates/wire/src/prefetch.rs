@@ -21,6 +21,13 @@ pub fn prefetch_span<First: ?Sized, Last: ?Sized>(first: &First, last: &Last) {
     }
 }
 
+/// Like [`prefetch_value`], for the first `byte_count` bytes of a value that starts a cache line.
+#[inline]
+pub fn prefetch_start<T>(value: &T, byte_count: usize) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    (0..byte_count).step_by(CACHE_LINE_SIZE).for_each(|it| prefetch_line(start.wrapping_add(it)));
+}
+
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code)]
 #[inline]

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use nestgate_policy::ShopRecord;
-use nestgate_tunnel::Received;
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::{DropCause, GatewayId, MAX_PATHS, PathSignal, PathState, Timestamp};
 
@@ -73,41 +72,33 @@ pub(super) struct LegReceiver<'a> {
 }
 
 impl LegReceiver<'_> {
-    pub(super) fn handle_item(&mut self, item: Received<'_>) -> Result<(), DropCause> {
-        match item {
-            Received::Relay(header, packet) => self.handle_relay(header, packet),
-            Received::Message(bytes) => match Message::parse(bytes)? {
-                Message::InputDelay { micros } => {
-                    self.limiter.set_peer_delay(self.now, micros);
-                    Ok(())
+    pub(super) fn handle_message(&mut self, message: Message) -> Result<(), DropCause> {
+        match message {
+            Message::InputDelay { micros } => self.limiter.set_peer_delay(self.now, micros),
+            Message::Signal(signal) => self.handle_signal(signal)?,
+            Message::HubRole { shop, is_active } => {
+                let peer = self.sessions.find_index(shop).map(|it| &mut self.sessions.peers[it]);
+                if let Some(peer) = peer.filter(|peer| peer.state.leg == Some(self.leg)) {
+                    peer.state.has_other_active_hub = !is_active;
                 }
-                Message::Signal(signal) => self.handle_signal(signal),
-                Message::HubRole { shop, is_active } => {
-                    let peer =
-                        self.sessions.find_index(shop).map(|it| &mut self.sessions.peers[it]);
-                    if let Some(peer) = peer.filter(|peer| peer.state.leg == Some(self.leg)) {
-                        peer.state.has_other_active_hub = !is_active;
-                    }
-                    Ok(())
-                }
-                message @ (Message::PoolMembers(..)
-                | Message::PoolRelay { .. }
-                | Message::SiteOrder { .. }
-                | Message::ConnectorExited { .. }
-                | Message::PolicyPart { .. }) => {
-                    self.pool_messages.push(message);
-                    Ok(())
-                }
-                _ => Err(DropCause::Malformed),
-            },
-            Received::Signal(signal) => {
-                self.limiter.record_signal(&signal);
-                Ok(())
             }
+            Message::PoolMembers(..)
+            | Message::PoolRelay { .. }
+            | Message::SiteOrder { .. }
+            | Message::ConnectorExited { .. }
+            | Message::PolicyPart { .. } => self.pool_messages.push(message),
+            _ => return Err(DropCause::Malformed),
         }
+        Ok(())
     }
 
-    fn handle_relay(&mut self, header: RelayHeader, packet: &[u8]) -> Result<(), DropCause> {
+    /// `session` is the index of the session of `header.peer`, if the caller knows it.
+    pub(super) fn handle_relay(
+        &mut self,
+        session: Option<usize>,
+        header: RelayHeader,
+        packet: &[u8],
+    ) -> Result<(), DropCause> {
         if header.realtime {
             self.realtime_admission?;
         }
@@ -115,7 +106,7 @@ impl LegReceiver<'_> {
             self.probes.push((header, number));
             return Ok(());
         }
-        let index = self.find_session(header.peer)?;
+        let index = session.map_or_else(|| self.find_session(header.peer), Ok)?;
         let Self { now, leg, condition, .. } = *self;
         if nestgate_proxy::is_handshake_start(packet) {
             self.restore_leg(index);

@@ -1,21 +1,22 @@
 //! Takes the packets from a connector's legs. What concerns a leg is done once for a batch.
 //!
-//! A batch passes two stages. The first opens its packets. The second passes their video and bulk to
-//! the sessions, whose memory it can then prefetch (`journal/fast-path-uploads.md`).
+//! A batch passes two stages. The first opens its packets, and starts to prefetch the sessions of their
+//! frames. The second passes the frames to those sessions (`journal/fast-path-events.md`).
 
 use std::ops::Range;
 
 use nestgate_tunnel::Received;
 use nestgate_wire::frame::RelayHeader;
 use nestgate_wire::packet::{MAX_BATCH_PACKETS, Packet, Priority};
-use nestgate_wire::{Class, DropCause, DropCounters, Timestamp};
+use nestgate_wire::{DropCause, DropCounters, Timestamp};
 
 use super::Connector;
 use super::downlink::LegReceiver;
 use crate::ReceivedPacket;
 use crate::bare_probe::encode_probe;
+use crate::message::Message;
 
-/// The segments that are copied between the prefetch for one and its own copy.
+/// The frames that are handled between the last prefetch for one and its own turn.
 const PREFETCH_DISTANCE: usize = 2;
 
 impl Connector {
@@ -68,16 +69,14 @@ impl Connector {
             pool_messages: Vec::new(),
             probes: Vec::new(),
         };
-        let mut relays = ElasticRelays::new(batch.bytes);
+        let mut frames = StagedFrames::new(batch.bytes);
         for packet in (ReceivedPacket { bytes: batch.bytes, ..batch }).split_packets(segment_size) {
             let result = leg.dialer.handle_packet(now, &self.identity, packet, |_, item| {
-                if !relays.push_item(item, &receiver) {
-                    receiver.handle_item(item).unwrap_or_else(|cause| self.drops.record(cause));
-                }
+                frames.push_item(item, &mut receiver).unwrap_or_else(|it| self.drops.record(it));
             });
             result.unwrap_or_else(|cause| self.drops.record(cause));
         }
-        relays.pass_to_sessions(batch.bytes, &mut receiver, &mut self.drops);
+        frames.pass_to_sessions(batch.bytes, &mut receiver, &mut self.drops);
         let LegReceiver { pool_messages, probes, .. } = receiver;
         for (header, number) in probes {
             let path = leg.dialer.get_path_mut(0).ok_or(DropCause::NoRoute);
@@ -92,61 +91,70 @@ impl Connector {
     }
 }
 
-/// The relay frames of video and bulk in one batch.
-struct ElasticRelays {
+/// The frames of one batch, in their order.
+struct StagedFrames {
     /// The addresses of the batch's bytes.
     bounds: Range<usize>,
-    frames: Vec<RelayFrame>,
+    /// Each with the index of its session, if that exists.
+    frames: Vec<(Option<usize>, Frame)>,
 }
 
-struct RelayFrame {
-    session: usize,
-    header: RelayHeader,
-    payload: Payload,
+enum Frame {
+    Relay(RelayHeader, Payload),
+    Message(Message),
 }
 
 enum Payload {
     InBatch(Range<usize>),
-    /// A frame that the tunnel has joined from fragments. It keeps its position among the others.
+    /// A frame that the tunnel has joined from fragments.
     Joined(Vec<u8>),
 }
 
-impl RelayFrame {
-    fn get_payload<'a>(&'a self, batch: &'a [u8]) -> &'a [u8] {
-        match &self.payload {
-            Payload::InBatch(range) => &batch[range.clone()],
-            Payload::Joined(bytes) => bytes,
+impl Payload {
+    fn get_bytes<'a>(&'a self, batch: &'a [u8]) -> &'a [u8] {
+        match self {
+            Self::InBatch(range) => &batch[range.clone()],
+            Self::Joined(bytes) => bytes,
         }
     }
 }
 
-impl ElasticRelays {
+impl StagedFrames {
     fn new(batch: &[u8]) -> Self {
         let start = batch.as_ptr().addr();
-        Self { bounds: start..start + batch.len(), frames: Vec::new() }
+        Self { bounds: start..start + batch.len(), frames: Vec::with_capacity(MAX_BATCH_PACKETS) }
     }
 
-    /// Returns whether it has taken `item`.
-    fn push_item(&mut self, item: Received<'_>, receiver: &LegReceiver<'_>) -> bool {
-        let Received::Relay(header @ RelayHeader { class: Class::Video | Class::Bulk, .. }, bytes) =
-            item
-        else {
-            return false;
-        };
-        let Some(session) = receiver.sessions.find_index(header.peer) else { return false };
-        receiver.sessions.prefetch_joiner(session, header.path);
-        if self.frames.is_empty() {
-            self.frames.reserve(MAX_BATCH_PACKETS);
+    fn push_item(
+        &mut self,
+        item: Received<'_>,
+        receiver: &mut LegReceiver<'_>,
+    ) -> Result<(), DropCause> {
+        let sessions = &*receiver.sessions;
+        match item {
+            Received::Relay(header, bytes) => {
+                let session = sessions.find_index(header.peer);
+                session.inspect(|&index| sessions.prefetch_packet_state(index, header, bytes));
+                let address = bytes.as_ptr().addr();
+                let payload = if self.bounds.contains(&address) {
+                    let start = address - self.bounds.start;
+                    Payload::InBatch(start..start + bytes.len())
+                } else {
+                    Payload::Joined(bytes.to_vec())
+                };
+                self.frames.push((session, Frame::Relay(header, payload)));
+            }
+            Received::Message(bytes) => {
+                let (message, mut session) = (Message::parse(bytes)?, None);
+                if let Message::Signal(signal) = &message {
+                    session = sessions.find_index(signal.shop);
+                    session.inspect(|&it| sessions.prefetch_signal_state(it, signal.path.into()));
+                }
+                self.frames.push((session, Frame::Message(message)));
+            }
+            Received::Signal(signal) => receiver.limiter.record_signal(&signal),
         }
-        let address = bytes.as_ptr().addr();
-        let payload = if self.bounds.contains(&address) {
-            let start = address - self.bounds.start;
-            Payload::InBatch(start..start + bytes.len())
-        } else {
-            Payload::Joined(bytes.to_vec())
-        };
-        self.frames.push(RelayFrame { session, header, payload });
-        true
+        Ok(())
     }
 
     fn pass_to_sessions(
@@ -155,19 +163,28 @@ impl ElasticRelays {
         receiver: &mut LegReceiver<'_>,
         drops: &mut DropCounters,
     ) {
-        for position in 0..self.frames.len() + PREFETCH_DISTANCE {
-            if let Some(frame @ RelayFrame { session, header, .. }) = self.frames.get(position) {
-                receiver.sessions.prefetch_packet(
-                    *session,
-                    header.path,
-                    frame.get_payload(batch).len(),
-                );
+        let prefetch_data = |receiver: &mut LegReceiver<'_>, frame: &_| match *frame {
+            (Some(index), Frame::Relay(header, ref payload)) => {
+                receiver.sessions.prefetch_packet_data(index, header, payload.get_bytes(batch))
             }
-            if let Some(frame) = position.checked_sub(PREFETCH_DISTANCE).map(|it| &self.frames[it])
-            {
-                let item = Received::Relay(frame.header, frame.get_payload(batch));
-                receiver.handle_item(item).unwrap_or_else(|cause| drops.record(cause));
+            (Some(index), Frame::Message(Message::Signal(ref signal))) => {
+                receiver.sessions.peers[index].session.prefetch_send_history(signal.path.into())
             }
+            _ => {}
+        };
+        self.frames.iter().take(PREFETCH_DISTANCE).for_each(|it| prefetch_data(receiver, it));
+        let mut frames = self.frames.into_iter();
+        while let Some((session, frame)) = frames.next() {
+            if let Some(later) = frames.as_slice().get(PREFETCH_DISTANCE - 1) {
+                prefetch_data(receiver, later);
+            }
+            let result = match frame {
+                Frame::Relay(header, payload) => {
+                    receiver.handle_relay(session, header, payload.get_bytes(batch))
+                }
+                Frame::Message(message) => receiver.handle_message(message),
+            };
+            result.unwrap_or_else(|cause| drops.record(cause));
         }
     }
 }

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use nestgate_proxy::{Confirmation, FlowId, SegmentJoiner, is_direct_packet};
+use nestgate_proxy::{Confirmation, FlowId, SegmentJoiner, is_direct_packet, is_packet_end};
 use nestgate_wire::frame::RelayHeader;
-use nestgate_wire::{Class, Timestamp};
+use nestgate_wire::{Class, Timestamp, prefetch_value};
 
 use super::SessionTable;
 use crate::{FlowHandle, StreamView};
@@ -78,16 +78,42 @@ impl<State> SessionTable<State> {
         true
     }
 
-    /// Prefetches what [`prefetch_packet`](Self::prefetch_packet) reads.
-    pub(crate) fn prefetch_joiner(&self, index: usize, path: usize) {
-        self.receive_stage.joiners[index].prefetch_entry(path);
+    /// The first step of the prefetches for [`receive_packet`](Self::receive_packet).
+    pub(crate) fn prefetch_packet_state(&self, index: usize, header: RelayHeader, payload: &[u8]) {
+        let is_direct = is_direct_packet(payload);
+        if !is_direct {
+            self.receive_stage.joiners[index].prefetch_entry(header.path);
+        }
+        if is_packet_end(payload) {
+            let session = &self.peers[index].session;
+            session.prefetch_header();
+            session.prefetch_packet_state(header.path, header.class, is_direct);
+        }
     }
 
-    /// Prefetches what [`receive_packet`](Self::receive_packet) touches for a segment of `length` bytes.
-    pub(crate) fn prefetch_packet(&mut self, index: usize, path: usize, length: usize) {
-        if self.receive_stage.joiners[index].prefetch_buffer(path, length) {
-            self.peers[index].session.prefetch_stream_state(path);
+    /// The second step.
+    pub(crate) fn prefetch_packet_data(
+        &mut self,
+        index: usize,
+        header: RelayHeader,
+        payload: &[u8],
+    ) {
+        let is_direct = is_direct_packet(payload);
+        if !is_direct {
+            self.receive_stage.joiners[index].prefetch_buffer(header.path, payload.len());
         }
+        if is_packet_end(payload) {
+            self.peers[index].session.prefetch_packet_keys(header.path, header.class, is_direct);
+        }
+    }
+
+    /// The first step of the prefetches for a signal of `path`.
+    pub(crate) fn prefetch_signal_state(&self, index: usize, path: usize) {
+        let peer = &self.peers[index];
+        prefetch_value(&peer.state);
+        prefetch_value(&peer.selector);
+        peer.session.prefetch_header();
+        peer.session.prefetch_signal_state(path);
     }
 
     pub(super) fn peek_stream(&self, flow: FlowHandle) -> Option<StreamView<'_>> {

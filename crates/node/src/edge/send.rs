@@ -15,6 +15,9 @@ use crate::work_queue::WorkQueue;
 const SESSION_COST: usize = 4096;
 /// The cost of the visits in one `advance` of sessions without urgent data: about 0.6 ms of work.
 const ADVANCE_BUDGET: usize = 384 << 10;
+/// The worker is short of CPU time once this many calls in a row have left sessions waiting. Fewer
+/// clear the backlog of a pause.
+const MAX_INCOMPLETE_ADVANCES: u32 = 128;
 
 /// The sessions that have packets to send.
 #[derive(Default)]
@@ -23,6 +26,8 @@ pub(super) struct SendStage {
     /// The sessions with payments, voice or control messages to send. It has no timers.
     urgent_queue: WorkQueue,
     buffer: Vec<u8>,
+    /// The consecutive calls of `advance` that have left sessions in `queue`.
+    incomplete_count: u32,
 }
 
 impl SendStage {
@@ -73,6 +78,7 @@ impl<State> SessionTable<State> {
         emit: &mut impl FnMut(GatewayId, &State, InnerPacket<'_>),
     ) {
         while let Some(index) = self.send_stage.urgent_queue.pop_ready() {
+            self.prefetch_sessions(now, &self.send_stage.urgent_queue);
             self.send_packets(now, index, Priority::Urgent, emit);
         }
         if lowest_priority == Priority::Urgent {
@@ -83,9 +89,31 @@ impl<State> SessionTable<State> {
         while cost < ADVANCE_BUDGET
             && let Some(index) = self.send_stage.queue.pop_ready()
         {
+            self.prefetch_sessions(now, &self.send_stage.queue);
+            if self.send_stage.incomplete_count >= MAX_INCOMPLETE_ADVANCES
+                && let Some(peer) = self.peers.get_mut(index)
+            {
+                peer.session.record_cpu_shortage(now);
+            }
             cost += SESSION_COST + self.send_packets(now, index, Priority::Elastic, emit);
         }
+        let SendStage { queue, incomplete_count, .. } = &mut self.send_stage;
+        *incomplete_count = queue.get_ready(0).map_or(0, |_| incomplete_count.saturating_add(1));
         self.send_stage.queue.discard_stale_timers();
+    }
+
+    /// Takes the next step of the prefetches for each of the first three sessions in `queue`.
+    fn prefetch_sessions(&self, now: Timestamp, queue: &WorkQueue) {
+        let get_peer = |position| self.peers.get(queue.get_ready(position)?);
+        if let Some(peer) = get_peer(0) {
+            peer.session.prefetch_send_data(now);
+        }
+        if let Some(peer) = get_peer(1) {
+            peer.session.prefetch_send_state(now);
+        }
+        if let Some(peer) = get_peer(2) {
+            peer.session.prefetch_header();
+        }
     }
 
     /// Returns the bytes that the session has sent.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use nestgate_wire::Timestamp;
+use nestgate_wire::{Timestamp, prefetch_value};
 
 use crate::congestion::shallow_buffer::ShallowBuffer;
 
@@ -107,6 +107,11 @@ impl Pacer {
     pub(crate) fn set_limits(&mut self, now: Timestamp, limits: SendLimits) {
         self.refill(now);
         self.limits = limits;
+    }
+
+    /// Prefetches the entries that the next signal and the next packet read.
+    pub(crate) fn prefetch_history(&self) {
+        self.history.iter().take(3).chain(self.history.back()).for_each(prefetch_value);
     }
 
     /// Adds the credit earned since the last call.

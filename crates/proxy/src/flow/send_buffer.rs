@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use std::io::{self, IoSliceMut, Read};
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 /// Bytes are kept in blocks, so that memory follows the backlog and growth copies nothing.
 const BLOCK_SIZE: usize = if cfg!(test) { 16 } else { 8 << 10 };
 /// The most unused blocks that a thread keeps: the bytes of two reports on a fast flow.
@@ -139,7 +141,7 @@ impl SendBuffer {
             let tail = self.blocks.back_mut().filter(|_| tail_length > 0);
             let tail = tail.map(|last| &mut last[used_length..]);
             let targets = tail.into_iter().chain(spare_blocks.iter_mut().rev().map(|it| &mut **it));
-            let mut slices = Vec::with_capacity(count_new_blocks(max_length) + 1);
+            let mut slices = SmallVec::<[_; 16]>::new();
             let mut remaining_length = max_length;
             for target in targets.take(usize::from(tail_length > 0) + count_new_blocks(max_length))
             {
@@ -148,6 +150,7 @@ impl SendBuffer {
                 slices.push(IoSliceMut::new(&mut target[..length]));
             }
             let result = source.read_vectored(&mut slices);
+            drop(slices);
             let length = *result.as_ref().unwrap_or(&0);
             let first_index = spare_blocks.len() - count_new_blocks(length);
             self.blocks.extend(spare_blocks.drain(first_index..).rev());

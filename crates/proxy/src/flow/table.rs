@@ -8,11 +8,11 @@ mod datagram;
 mod deferral;
 mod handover;
 mod isolation;
+mod memory_pressure;
 mod peer_windows;
 mod receive;
 mod reopening;
 mod round_robin;
-mod scarcity;
 mod send;
 mod shedding;
 mod stalled_writers;
@@ -22,7 +22,9 @@ mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use nestgate_wire::{Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Transport};
+use nestgate_wire::{
+    Class, ClassCounters, FlowEnd, ResetReason, Timestamp, Transport, prefetch_span, prefetch_value,
+};
 
 use self::abort::PeerAbort;
 use self::coalescing::{Coalescer, UnansweredWrites};
@@ -101,28 +103,28 @@ impl Flow {
 }
 
 /// The flows of one session. Methods ignore a flow that is closed.
+// Each packet of a stream reads the fields up to `events`.
+#[repr(C, align(64))]
 pub struct FlowTable {
-    side: Side,
-    flows: BTreeMap<FlowId, Box<Flow>>,
     pub(crate) datagram_flows: DatagramFlows,
-    pub(crate) control: Stream,
-    deferred: DeferredMessages,
-    /// Whether the session has no path, or its peer has stopped answering.
-    pub(crate) is_peer_unreachable: bool,
-    /// Until then the session counts as being in an outage, and loses no flows for memory.
-    outage_until: Timestamp,
-    next_local_id: u64,
-    highest_remote_id: u64,
     /// The flows with unsent bytes, per class, in round-robin order.
     schedules: [VecDeque<FlowId>; 4],
+    /// When the session last ran. It dates the start of backpressure.
+    pub(crate) advanced_at: Timestamp,
+    side: Side,
+    /// Whether the session has no path, or its peer has stopped answering.
+    pub(crate) is_peer_unreachable: bool,
+    /// Whether each class is confined to one path, so that its flows need no backlog for another.
+    pub(crate) is_single_path: [bool; 4],
     shedding: Shedding,
+    flows: BTreeMap<FlowId, Box<Flow>>,
+    next_local_id: u64,
+    highest_remote_id: u64,
     pub(crate) coalescer: Coalescer,
     /// The bytes that video has sent since its schedule last rotated.
     video_turn_bytes: usize,
     /// The unsent bytes that each class needs to keep its slow paths busy.
     pub(crate) read_ahead: [usize; 4],
-    /// Whether each class is confined to one path, so that its flows need no backlog for another.
-    pub(crate) is_single_path: [bool; 4],
     /// The flows with deliveries that the peer has not been told, and their bytes.
     unannounced: Vec<FlowId>,
     unannounced_bytes: u64,
@@ -132,16 +134,18 @@ pub struct FlowTable {
     buffered_bytes: usize,
     measured_bytes: usize,
     peak_bytes: usize,
+    reservation: Reservation,
+    deferred: DeferredMessages,
+    pub(crate) control: Stream,
+    pub(crate) events: VecDeque<SessionEvent>,
+    pub(crate) counters: [ClassCounters; 4],
+    /// Until then the session counts as being in an outage, and loses no flows for memory.
+    outage_until: Timestamp,
     /// The part of `reservation` that queued datagrams and routed packets hold.
     queued_packet_bytes: usize,
-    reservation: Reservation,
     owners: BTreeMap<Owner, OwnerState>,
     /// When the peer last refused a flow of each class because of a limit or a drain.
     refused_at: [Option<Timestamp>; 4],
-    /// When the session last ran. It dates the start of backpressure.
-    pub(crate) advanced_at: Timestamp,
-    pub(crate) counters: [ClassCounters; 4],
-    pub(crate) events: VecDeque<SessionEvent>,
 }
 
 impl FlowTable {
@@ -176,6 +180,11 @@ impl FlowTable {
             counters: Default::default(),
             events: VecDeque::new(),
         }
+    }
+
+    pub(crate) fn prefetch_state(&self) {
+        prefetch_span(&self.schedules, &self.events);
+        prefetch_value(&self.counters[Class::Video as usize..]);
     }
 
     /// Opens a flow. [`SessionEvent::Renumbered`] can change a stream's identifier later.

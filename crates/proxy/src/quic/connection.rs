@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
-use nestgate_wire::{PublicKey, Timestamp};
+use nestgate_wire::{PublicKey, Timestamp, prefetch_value};
 use quinn_proto::{Connection, DatagramEvent, Dir, Endpoint, Event, StreamId, VarInt};
 
 pub(crate) use self::config::{ConnectionKind, MAX_QUIC_PACKET};
@@ -41,8 +41,11 @@ pub(crate) struct ConnectionSettings<'a> {
 
 /// A QUIC connection with datagrams and one stream each way.
 pub(crate) struct QuicConnection {
-    endpoint: Endpoint,
-    connection: Connection,
+    quinn: Box<QuinnState>,
+    /// What reports and maintenance read, as of the latest packet in or out. It spares them cache misses.
+    is_closed: bool,
+    packet_counts: [u64; 2],
+    rtt: Duration,
     /// The `Instant` that stands for `Timestamp::ZERO`.
     origin: Instant,
     /// When the first of quinn's timers expires.
@@ -56,6 +59,12 @@ pub(crate) struct QuicConnection {
     receive_stream: Option<StreamId>,
     /// Whether a stream has had an event since [`take_stream_event`](Self::take_stream_event).
     has_stream_event: bool,
+}
+
+/// About 7 kB.
+struct QuinnState {
+    endpoint: Endpoint,
+    connection: Connection,
 }
 
 impl QuicConnection {
@@ -88,8 +97,10 @@ impl QuicConnection {
 
     fn new(origin: Instant, endpoint: Endpoint, connection: Connection) -> Self {
         Self {
-            endpoint,
-            connection,
+            is_closed: false,
+            packet_counts: [0; 2],
+            rtt: connection.rtt(),
+            quinn: Box::new(QuinnState { endpoint, connection }),
             origin,
             timer_at: Timestamp::MAX,
             ack_repair_at: Timestamp::MAX,
@@ -101,55 +112,70 @@ impl QuicConnection {
     }
 
     pub(crate) fn is_closed(&self) -> bool {
-        self.connection.is_closed()
+        self.is_closed
+    }
+
+    /// Starts to load quinn's state, which a connector's other sessions have evicted from the cache.
+    pub(crate) fn prefetch_state(&self) {
+        prefetch_value(&*self.quinn);
+    }
+
+    fn update_summary(&mut self) {
+        let connection = &self.quinn.connection;
+        let stats = connection.stats().path;
+        self.packet_counts = [stats.sent_packets, stats.lost_packets];
+        (self.is_closed, self.rtt) = (connection.is_closed(), stats.rtt);
     }
 
     pub(crate) fn is_client(&self) -> bool {
-        self.connection.side().is_client()
+        self.quinn.connection.side().is_client()
     }
 
     pub(crate) fn is_handshaking(&self) -> bool {
-        self.connection.is_handshaking()
+        self.quinn.connection.is_handshaking()
     }
 
     /// At the client: whether the server has completed the handshake too (RFC 9001, section 4.1.2).
     pub(crate) fn is_handshake_confirmed(&self) -> bool {
-        self.connection.stats().frame_rx.handshake_done > 0
+        self.quinn.connection.stats().frame_rx.handshake_done > 0
     }
 
     /// Returns `None` during the handshake.
     pub(crate) fn export_direct_keys(&self) -> Option<DirectKeys> {
-        let session = self.connection.crypto_session();
+        let session = self.quinn.connection.crypto_session();
         let mut keys = DirectKeys::default();
         session.export_keying_material(keys.as_flattened_mut(), DIRECT_KEY_LABEL, &[]).ok()?;
-        if self.connection.side().is_server() {
+        if self.quinn.connection.side().is_server() {
             keys.reverse();
         }
         Some(keys)
     }
 
     pub(crate) fn count_sent_and_lost_packets(&self) -> [u64; 2] {
-        let stats = self.connection.stats().path;
-        [stats.sent_packets, stats.lost_packets]
+        self.packet_counts
     }
 
     /// Takes a QUIC packet, and returns whether it is addressed to this connection.
     pub(crate) fn handle_packet(&mut self, now: Timestamp, packet: BytesMut) -> bool {
         let instant = to_instant(self.origin, now);
-        match self.endpoint.handle(instant, PEER_ADDRESS, None, None, packet, &mut Vec::new()) {
-            Some(DatagramEvent::ConnectionEvent(_, event)) => self.connection.handle_event(event),
-            Some(DatagramEvent::NewConnection(other)) => self.endpoint.ignore(other),
+        match self.quinn.endpoint.handle(instant, PEER_ADDRESS, None, None, packet, &mut Vec::new())
+        {
+            Some(DatagramEvent::ConnectionEvent(_, event)) => {
+                self.quinn.connection.handle_event(event)
+            }
+            Some(DatagramEvent::NewConnection(other)) => self.quinn.endpoint.ignore(other),
             Some(DatagramEvent::Response(_)) | None => return false,
         }
         // With connection IDs of length 0, the endpoint has nothing to do for the connection.
-        while self.connection.poll_endpoint_events().is_some() {}
-        while let Some(event) = self.connection.poll() {
+        while self.quinn.connection.poll_endpoint_events().is_some() {}
+        while let Some(event) = self.quinn.connection.poll() {
             match event {
                 Event::ConnectionLost { reason } => tracing::debug!(%reason, "subflow closed"),
                 Event::Stream(_) => self.has_stream_event = true,
                 _ => {}
             }
         }
+        self.update_summary();
         true
     }
 
@@ -161,15 +187,17 @@ impl QuicConnection {
     /// Replaces the content of `buffer` with the next packet, and returns whether there is one.
     pub(crate) fn poll_packet(&mut self, now: Timestamp, buffer: &mut Vec<u8>) -> bool {
         buffer.clear();
-        if self.connection.poll_transmit(to_instant(self.origin, now), 1, buffer).is_none() {
-            self.timer_at = self.connection.poll_timeout().map_or(Timestamp::MAX, |instant| {
-                Timestamp::ZERO + instant.saturating_duration_since(self.origin)
-            });
+        if self.quinn.connection.poll_transmit(to_instant(self.origin, now), 1, buffer).is_none() {
+            self.timer_at =
+                self.quinn.connection.poll_timeout().map_or(Timestamp::MAX, |instant| {
+                    Timestamp::ZERO + instant.saturating_duration_since(self.origin)
+                });
+            self.update_summary();
             return false;
         }
         if buffer[0] & LONG_HEADER_BIT != 0 {
             // quinn adds an ACK to other frames once per RTT or maximum ACK delay.
-            self.ack_repair_at = now + self.connection.rtt() + 2 * MAX_ACK_DELAY;
+            self.ack_repair_at = now + self.quinn.connection.rtt() + 2 * MAX_ACK_DELAY;
         }
         true
     }
@@ -183,7 +211,7 @@ impl QuicConnection {
     /// Runs the expired timers. A late call delays ACKs and loss probes, and has no other effect.
     pub(crate) fn handle_timeout(&mut self, now: Timestamp) {
         if now >= self.timer_at {
-            self.connection.handle_timeout(to_instant(self.origin, now));
+            self.quinn.connection.handle_timeout(to_instant(self.origin, now));
         }
         if now >= self.ack_repair_at {
             self.ack_repair_at = Timestamp::MAX;
@@ -194,14 +222,15 @@ impl QuicConnection {
     }
 
     pub(crate) fn send_ping(&mut self) {
-        self.connection.ping();
+        self.quinn.connection.ping();
     }
 
     /// Discards QUIC's RTT estimate if it exceeds `limit`, and returns whether it did.
     pub(crate) fn limit_rtt(&mut self, now: Timestamp, limit: Duration) -> bool {
-        let is_exceeded = self.connection.rtt() > limit;
+        let is_exceeded = self.rtt > limit;
         if is_exceeded {
-            self.connection.path_changed(to_instant(self.origin, now));
+            self.quinn.connection.path_changed(to_instant(self.origin, now));
+            self.update_summary();
         }
         is_exceeded
     }
@@ -209,16 +238,16 @@ impl QuicConnection {
     pub(crate) fn send_datagram(&mut self, now: Timestamp, frame: Bytes) {
         // quinn takes a few losses of large packets for an MTU black hole, and that detection has
         // no switch. The outer layer finds the MTU, so this restores the initial one.
-        if self.connection.datagrams().max_size().is_some_and(|size| size < frame.len()) {
-            self.connection.path_changed(to_instant(self.origin, now));
+        if self.quinn.connection.datagrams().max_size().is_some_and(|size| size < frame.len()) {
+            self.quinn.connection.path_changed(to_instant(self.origin, now));
         }
-        if let Err(error) = self.connection.datagrams().send(frame, true) {
+        if let Err(error) = self.quinn.connection.datagrams().send(frame, true) {
             tracing::debug!(%error, "subflow dropped a datagram");
         }
     }
 
     pub(crate) fn poll_datagram(&mut self) -> Option<Bytes> {
-        self.connection.datagrams().recv()
+        self.quinn.connection.datagrams().recv()
     }
 
     /// Opens the stream for sending if there is none and the peer allows one. Returns whether it did.
@@ -226,7 +255,7 @@ impl QuicConnection {
         if self.send_stream.is_some() {
             return false;
         }
-        self.send_stream = self.connection.streams().open(Dir::Uni);
+        self.send_stream = self.quinn.connection.streams().open(Dir::Uni);
         self.send_stream.is_some()
     }
 
@@ -234,7 +263,7 @@ impl QuicConnection {
     pub(crate) fn reset_stream(&mut self) {
         if let Some(id) = self.send_stream.take() {
             // The only error is a stream that is closed already.
-            let _ = self.connection.send_stream(id).reset(VarInt::from_u32(0));
+            let _ = self.quinn.connection.send_stream(id).reset(VarInt::from_u32(0));
         }
         self.written_length = 0;
     }
@@ -243,7 +272,7 @@ impl QuicConnection {
     pub(crate) fn write_stream(&mut self, bytes: Bytes) -> bool {
         let (Some(id), length) = (self.send_stream, bytes.len()) else { return false };
         self.written_length += length as u64;
-        let result = self.connection.send_stream(id).write_chunks(&mut [bytes]);
+        let result = self.quinn.connection.send_stream(id).write_chunks(&mut [bytes]);
         result.is_ok_and(|written| written.bytes == length)
     }
 
@@ -272,10 +301,10 @@ impl QuicConnection {
     /// Moves to the peer's newest stream, and returns whether that is a new one.
     pub(crate) fn accept_stream(&mut self) -> bool {
         let previous = self.receive_stream;
-        while let Some(id) = self.connection.streams().accept(Dir::Uni) {
+        while let Some(id) = self.quinn.connection.streams().accept(Dir::Uni) {
             if let Some(abandoned) = self.receive_stream.replace(id) {
                 // The only error is a stream that is closed already.
-                let _ = self.connection.recv_stream(abandoned).stop(VarInt::from_u32(0));
+                let _ = self.quinn.connection.recv_stream(abandoned).stop(VarInt::from_u32(0));
             }
         }
         self.receive_stream != previous
@@ -288,7 +317,7 @@ impl QuicConnection {
     /// Passes the new pieces of the peer's stream to `handle_piece`, each with its offset.
     pub(crate) fn read_stream(&mut self, mut handle_piece: impl FnMut(u64, Bytes)) {
         let Some(id) = self.receive_stream else { return };
-        let mut stream = self.connection.recv_stream(id);
+        let mut stream = self.quinn.connection.recv_stream(id);
         // An unordered read avoids quinn's limit of 1,024 gaps, and shows which packets are duplicates.
         let Ok(mut chunks) = stream.read(false) else { return };
         while let Ok(Some(chunk)) = chunks.next(usize::MAX) {

@@ -3,6 +3,7 @@
 //! loss recovery would only cost CPU time (`journal/capacity.md`).
 
 use bytes::{Buf, Bytes, BytesMut};
+use nestgate_wire::prefetch_span;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 
 use super::segment::SEGMENT_MARKER;
@@ -33,8 +34,8 @@ pub(crate) struct DirectChannel {
     received_count: u32,
     /// Bit `i` says whether the packet with the number `expected_count - 1 - i` was received.
     replay_window: u128,
-    send_key: LessSafeKey,
     receive_key: LessSafeKey,
+    send_key: LessSafeKey,
 }
 
 impl DirectChannel {
@@ -51,6 +52,10 @@ impl DirectChannel {
             send_key,
             receive_key,
         }
+    }
+
+    pub(crate) fn prefetch_receive_key(&self) {
+        prefetch_span(&self.frames, &self.receive_key);
     }
 
     /// Queues the content of a DATAGRAM frame, or returns it if the key has reached its limit.

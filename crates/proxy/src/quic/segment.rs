@@ -26,6 +26,11 @@ pub(super) const MAX_SEGMENT_COUNT: u8 = 66;
 const PARTIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_ID_DISTANCE: u8 = 64;
 
+/// Whether the payload of a relay frame is a whole packet, or the last segment of one.
+pub fn is_packet_end(payload: &[u8]) -> bool {
+    !matches!(*payload, [.., _, index, count, SEGMENT_MARKER] if index.wrapping_add(1) != count)
+}
+
 /// Joins the segments that one session receives, in any order. A segment that continues the newest
 /// packet of its path touches one cache line of it.
 #[derive(Default)]
@@ -88,12 +93,10 @@ impl SegmentJoiner {
     }
 
     /// Prefetches the memory that the next segment from `path` fills, which has `length` bytes.
-    /// Returns whether that segment probably completes a packet.
-    pub fn prefetch_buffer(&mut self, path: usize, length: usize) -> bool {
-        let Some(packet) = &mut self.newest[path] else { return false };
+    pub fn prefetch_buffer(&mut self, path: usize, length: usize) {
+        let Some(packet) = &mut self.newest[path] else { return };
         let spare = packet.bytes.spare_capacity_mut();
         prefetch_value(&spare[..length.min(spare.len())]);
-        packet.next_index + 1 == packet.key.segment_count
     }
 
     /// Frees the packets that have expired. Otherwise only a later packet does.

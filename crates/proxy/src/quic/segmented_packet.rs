@@ -2,9 +2,9 @@
 
 use std::cell::RefCell;
 
-use nestgate_wire::Class;
 use nestgate_wire::frame::MAX_INNER_PACKET;
 use nestgate_wire::packet::MAX_BATCH_PACKETS;
+use nestgate_wire::{Class, prefetch_value};
 
 use super::segment::{MAX_SEGMENT_COUNT, SEGMENT_MARKER, TRAILER_LENGTH};
 
@@ -63,11 +63,21 @@ impl SegmentedPacket {
         self.data_length + TRAILER_LENGTH
     }
 
+    pub(crate) fn prefetch_next_segment(&self) {
+        self.prefetch_segment(self.next_index.into());
+    }
+
+    fn prefetch_segment(&self, index: usize) {
+        let rest = self.bytes.get(index * self.data_length..).unwrap_or_default();
+        prefetch_value(&rest[..rest.len().min(self.get_segment_size())]);
+    }
+
     /// Passes the next segments, at most `max_count`, to `emit`.
     pub(crate) fn emit_segments(&mut self, max_count: usize, mut emit: impl FnMut(&[u8])) {
         for index in (self.next_index..self.segment_count).take(max_count) {
             let start = usize::from(index) * self.data_length;
             let end = self.bytes.len().min(start + self.data_length + TRAILER_LENGTH);
+            self.prefetch_segment(usize::from(index) + 1);
             // The trailer temporarily replaces the first bytes of the next segment.
             let mut trailer = [self.id, index, self.segment_count, SEGMENT_MARKER];
             self.bytes[end - TRAILER_LENGTH..end].swap_with_slice(&mut trailer);

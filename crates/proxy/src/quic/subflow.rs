@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use nestgate_wire::{Timestamp, prefetch_value};
+use nestgate_wire::Timestamp;
 
 use crate::chunk::{ChunkParser, StreamItem};
 use crate::error::ProtocolError;
@@ -93,19 +93,22 @@ pub(crate) struct Subflow {
     pub(crate) is_path_reliable: bool,
     /// Whether the path has recently lost packets.
     pub(crate) is_path_lossy: bool,
+    /// Whether the peer accepts direct packets on an elastic subflow, which 0.2.1 does not.
+    pub(crate) may_send_direct_video: bool,
     /// The packets received, modulo 256.
     received_count: u8,
     /// What remains of [`COPIED_TRANSMISSION_COUNT`].
     remaining_copy_count: u8,
     timeout: Timestamp,
     datagram_sent_at: Timestamp,
-    /// On a priority subflow, once it is usable and if the peer's version has direct packets.
+    /// Present once a priority subflow is usable, or an elastic one has had a direct packet.
     direct: Option<Box<DirectChannel>>,
     pub(crate) sent_chunks: VecDeque<SentChunk>,
     /// When a packet was first sent after the latest one received.
     pub(crate) unanswered_since: Option<Timestamp>,
     /// The peer's session instance. Nothing is sent or accepted before it is known.
     peer_instance: Option<u64>,
+    connection: QuicConnection,
     pub(crate) elastic: ElasticState,
     pub(crate) created_at: Timestamp,
     pub(crate) stalled_since: Option<StallStart>,
@@ -121,7 +124,6 @@ pub(crate) struct Subflow {
     response_repeater: Option<Box<ResponseRepeater>>,
     reassembler: Reassembler,
     parser: ChunkParser,
-    connection: QuicConnection,
 }
 
 /// What only an elastic subflow uses.
@@ -146,8 +148,11 @@ pub(crate) struct SubflowSettings<'a> {
 }
 
 impl Subflow {
+    /// The bytes that most packets read.
+    pub(crate) const HOT_BYTES: usize = std::mem::offset_of!(Self, stalled_since);
+
     /// Starts the shop's end.
-    pub(crate) fn connect(now: Timestamp, settings: &SubflowSettings<'_>) -> Option<Box<Self>> {
+    pub(crate) fn connect(now: Timestamp, settings: &SubflowSettings<'_>) -> Option<Self> {
         let mut subflow =
             Self::new(now, settings, QuicConnection::connect(now, &settings.connection)?);
         let rtt = settings.connection.rtt;
@@ -164,7 +169,7 @@ impl Subflow {
         now: Timestamp,
         settings: &SubflowSettings<'_>,
         packet: &[u8],
-    ) -> Option<Box<Self>> {
+    ) -> Option<Self> {
         let connection = is_quic_initial(packet)
             .then(|| QuicConnection::accept(now, &settings.connection, packet))??;
         let mut subflow = Self::new(now, settings, connection);
@@ -173,12 +178,8 @@ impl Subflow {
         Some(subflow)
     }
 
-    fn new(
-        now: Timestamp,
-        settings: &SubflowSettings<'_>,
-        connection: QuicConnection,
-    ) -> Box<Self> {
-        let mut subflow = Box::new(Self {
+    fn new(now: Timestamp, settings: &SubflowSettings<'_>, connection: QuicConnection) -> Self {
+        let mut subflow = Self {
             generation: settings.generation,
             kind: settings.connection.kind,
             needs_poll: true,
@@ -186,6 +187,7 @@ impl Subflow {
             is_confirmed: false,
             is_path_reliable: false,
             is_path_lossy: true,
+            may_send_direct_video: false,
             received_count: 0,
             timeout: Timestamp::MAX,
             datagram_sent_at: Timestamp::ZERO,
@@ -205,9 +207,19 @@ impl Subflow {
             reassembler: Reassembler::default(),
             parser: ChunkParser::default(),
             connection,
-        });
+        };
         subflow.open_stream();
         subflow
+    }
+
+    /// Call it some time before a QUIC packet is sealed or opened.
+    pub(crate) fn prefetch_connection(&self) {
+        self.connection.prefetch_state();
+    }
+
+    /// Call it some time before a direct packet is opened.
+    pub(crate) fn prefetch_receive_key(&self) {
+        self.direct.iter().for_each(|direct| direct.prefetch_receive_key());
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -283,11 +295,17 @@ impl Subflow {
 
     pub(crate) fn set_peer_instance(&mut self, instance: u64) {
         self.peer_instance = Some(instance);
-        if self.kind == ConnectionKind::Priority && self.direct.is_none() {
+        if self.kind == ConnectionKind::Priority {
+            self.open_direct_channel();
+        }
+        self.update_usability();
+    }
+
+    fn open_direct_channel(&mut self) {
+        if self.direct.is_none() && self.peer_instance.is_some() {
             self.direct =
                 self.connection.export_direct_keys().map(DirectChannel::new).map(Box::new);
         }
-        self.update_usability();
     }
 
     /// Takes a QUIC packet, and appends what it held to `incoming`.
@@ -297,8 +315,6 @@ impl Subflow {
         packet: BytesMut,
         incoming: &mut Vec<Incoming>,
     ) -> Result<(), ProtocolError> {
-        // quinn reads much of its 7 KB, which a connector's other sessions have evicted from the cache.
-        prefetch_value(self);
         let is_short_header = packet.first().is_some_and(|first| first & LONG_HEADER_BIT == 0);
         let length = packet.len();
         if let Some(repeater) = self.response_repeater.as_mut().filter(|_| is_quic_initial(&packet))
@@ -364,9 +380,12 @@ impl Subflow {
     pub(crate) fn send_datagram(&mut self, now: Timestamp, mut frame: Bytes, is_realtime: bool) {
         if is_realtime {
             self.datagram_sent_at = now;
+            if self.may_send_direct_video && self.is_confirmed {
+                self.open_direct_channel();
+            }
             let Err(refused) = self.send_direct(now, frame) else { return };
             frame = refused;
-            prefetch_value(self);
+            self.prefetch_connection();
         }
         self.needs_poll = true;
         self.unanswered_since.get_or_insert(now);
@@ -374,7 +393,7 @@ impl Subflow {
     }
 
     pub(crate) fn send_report(&mut self, now: Timestamp, frame: Bytes) {
-        self.has_queued_report = self.connection.is_client();
+        self.has_queued_report = self.remaining_copy_count > 0 && self.connection.is_client();
         // Every packet of the peer answers it, and the peer reports on the call's datagrams.
         self.unanswered_since.get_or_insert(now);
         let is_direct = self.is_report_direct(now);
@@ -393,9 +412,9 @@ impl Subflow {
     ) -> bool {
         let is_steady = self.is_confirmed
             && !self.needs_poll
-            && now < self.timeout
+            && now < self.get_ack_time()
             && self.remaining_copy_count == 0
-            && !self.needs_loss_detection(now);
+            && !self.needs_quic_packets(now);
         let Some(direct) = self.direct.as_mut().filter(|it| is_steady && it.can_seal()) else {
             return false;
         };
@@ -407,6 +426,7 @@ impl Subflow {
 
     /// Returns the frame of a direct packet that is authentic and new, and whether it follows a gap.
     pub(crate) fn open_direct_packet(&mut self, packet: BytesMut) -> Option<(Bytes, bool)> {
+        self.open_direct_channel();
         let direct = self.direct.as_mut()?;
         let missing_count = direct.get_missing_count();
         let frame = direct.open_packet(packet)?;
@@ -419,24 +439,32 @@ impl Subflow {
         // The second interval covers the jitter of a busy host.
         now < self.datagram_sent_at + 2 * VOICE_TIMER_SLACK
             && self.direct.is_some()
-            && !self.needs_loss_detection(now)
+            && !self.needs_quic_packets(now)
     }
 
-    /// Whether voice must travel in QUIC packets, whose ACKs show the loss of a payment sooner than the
-    /// probe timer does. Only on a lossy path is its retransmission likely to be lost too.
-    fn needs_loss_detection(&self, now: Timestamp) -> bool {
+    /// Whether datagrams must travel in QUIC packets. For voice, their ACKs show the loss of a payment
+    /// sooner than the probe timer does. Only on a lossy path is its repair likely to be lost too.
+    fn needs_quic_packets(&self, now: Timestamp) -> bool {
+        if self.kind == ConnectionKind::Elastic {
+            return !self.may_send_direct_video;
+        }
         let payment = self.sent_chunks.iter().rfind(|chunk| chunk.flow != FlowId::CONTROL);
         payment.is_some_and(|chunk| self.is_path_lossy || now < chunk.sent_at + VOICE_TIMER_SLACK)
     }
 
+    /// From when a direct packet takes what QUIC has to send with it.
+    fn get_ack_time(&self) -> Timestamp {
+        if self.kind == ConnectionKind::Elastic { self.poll_timeout() } else { self.timeout }
+    }
+
     /// Returns `frame` if it must travel in a QUIC packet.
     fn send_direct(&mut self, now: Timestamp, frame: Bytes) -> Result<(), Bytes> {
-        let needs_quic = self.needs_loss_detection(now);
+        let (needs_quic, ack_at) = (self.needs_quic_packets(now), self.get_ack_time());
         let Some(direct) = self.direct.as_mut().filter(|_| !needs_quic) else {
             return Err(frame);
         };
         // An ACK that is due shares the outer packet.
-        self.needs_poll |= now >= self.timeout;
+        self.needs_poll |= now >= ack_at;
         direct.send_frame(frame)
     }
 

@@ -4,12 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use nestgate_wire::{Class, MAX_PATHS, PathSignal, PublicKey, Routes, Timestamp, prefetch_value};
+use nestgate_wire::{Class, MAX_PATHS, PathSignal, PublicKey, Routes, Timestamp, prefetch_start};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::flow::table::FlowTable;
-use crate::message::{Report, SubflowReceipt};
+use crate::message::{Report, SubflowReceipts};
 use crate::quic::connection::{ConnectionKind, ConnectionSettings};
 use crate::quic::segment::SEGMENT_MARKER;
 use crate::quic::segmented_packet::SegmentedPacket;
@@ -89,9 +89,12 @@ impl SubflowIndex {
     }
 }
 
+/// The bytes of a [`Slot`] up to the end of its subflow's `elastic`.
+const HOT_SLOT_BYTES: usize = std::mem::offset_of!(Slot, current) + Subflow::HOT_BYTES;
+
 #[derive(Default)]
+#[repr(C)]
 struct Slot {
-    current: Option<Box<Subflow>>,
     /// A handshake that replaces `current` when it completes.
     candidate: Option<Box<Subflow>>,
     next_generation: u8,
@@ -101,6 +104,8 @@ struct Slot {
     planned_connect_at: Option<Timestamp>,
     /// Until then, other paths carry this class if they can.
     suspended_until: Timestamp,
+    /// It is not boxed, which spares each access a dependent cache miss.
+    current: Option<Subflow>,
 }
 
 pub(crate) struct SubflowSet {
@@ -133,8 +138,12 @@ impl SubflowSet {
     }
 
     pub(crate) fn prefetch_slot(&self, index: SubflowIndex) {
-        prefetch_value(&self.slots[index.0]);
-        prefetch_value(&self.timers);
+        // The first lines have the fields of every packet. A test for a subflow would wait for them.
+        prefetch_start(&self.slots[index.0], HOT_SLOT_BYTES);
+    }
+
+    pub(crate) fn get_current(&self, index: SubflowIndex) -> Option<&Subflow> {
+        self.slots[index.0].current.as_ref()
     }
 
     pub(crate) fn renew_instance(&mut self) {
@@ -174,12 +183,12 @@ impl SubflowSet {
     pub(crate) fn iter_slot(&mut self, index: SubflowIndex) -> impl Iterator<Item = &mut Subflow> {
         self.timers.wake_subflow(index);
         let slot = &mut self.slots[index.0];
-        slot.current.iter_mut().chain(&mut slot.candidate).map(Box::as_mut)
+        slot.current.iter_mut().chain(slot.candidate.as_deref_mut())
     }
 
     pub(crate) fn get_usable(&mut self, index: SubflowIndex) -> Option<&mut Subflow> {
         self.timers.wake_subflow(index);
-        self.slots[index.0].current.as_deref_mut().filter(|subflow| subflow.is_usable())
+        self.slots[index.0].current.as_mut().filter(|subflow| subflow.is_usable())
     }
 
     /// The packet of video or bulk whose segments have begun to leave on `path`.
@@ -247,7 +256,7 @@ impl SubflowSet {
     /// The subflow with `generation`. The caller updates `timers` if it gives that one work.
     pub(crate) fn find(&mut self, index: SubflowIndex, generation: u8) -> Option<&mut Subflow> {
         let slot = &mut self.slots[index.0];
-        let mut subflows = slot.current.iter_mut().chain(&mut slot.candidate).map(Box::as_mut);
+        let mut subflows = slot.current.iter_mut().chain(slot.candidate.as_deref_mut());
         subflows.find(|subflow| subflow.generation == generation)
     }
 
@@ -264,7 +273,7 @@ impl SubflowSet {
             && let Some(subflow) =
                 Subflow::accept(now, &self.make_settings(index, generation, signal), packet)
         {
-            self.slots[index.0].candidate = Some(subflow);
+            self.slots[index.0].candidate = Some(Box::new(subflow));
             self.timers.wake_subflow(index);
         }
     }
@@ -279,7 +288,7 @@ impl SubflowSet {
     ) {
         let slot = &mut self.slots[index.0];
         if let Some(candidate) = slot.candidate.take_if(|subflow| subflow.generation == generation)
-            && let Some(replaced) = slot.current.replace(candidate)
+            && let Some(replaced) = slot.current.replace(*candidate)
         {
             reinject(replaced.sent_chunks, flows);
         }
@@ -417,7 +426,7 @@ impl SubflowSet {
             });
             if let Some(removed) = removed {
                 reinject(removed.sent_chunks, flows);
-                slot.current = slot.candidate.take_if(|_| is_shop);
+                slot.current = slot.candidate.take_if(|_| is_shop).map(|it| *it);
             }
             if !signal.is_up() {
                 slot.planned_connect_at = None;
@@ -439,7 +448,8 @@ impl SubflowSet {
                 match compute_replacement_time(subflow, rtt).filter(|_| is_needed) {
                     Some(time) if now < time => next_connect_at = next_connect_at.min(time),
                     Some(_) => {
-                        self.slots[index.0].candidate = self.start_handshake(now, index, signal)
+                        let candidate = self.start_handshake(now, index, signal);
+                        self.slots[index.0].candidate = candidate.map(Box::new);
                     }
                     None => {}
                 }
@@ -460,7 +470,7 @@ impl SubflowSet {
         next_connect_at
     }
 
-    pub(crate) fn make_receipts(&mut self, now: Timestamp) -> Vec<SubflowReceipt> {
+    pub(crate) fn make_receipts(&mut self, now: Timestamp) -> SubflowReceipts {
         self.slots
             .iter_mut()
             .enumerate()
@@ -515,6 +525,7 @@ impl SubflowSet {
         let reported_at = Timestamp::from_nanos(report.clock.saturating_mul(1000));
         for index in SubflowIndex::iter_all() {
             let Some(subflow) = &mut self.slots[index.0].current else { continue };
+            subflow.may_send_direct_video = report.interval_millis > 0;
             let key = (index.0 as u8, subflow.generation);
             let mut has_losses = false;
             match report.subflows.iter().find(|receipt| (receipt.index, receipt.generation) == key)
@@ -571,7 +582,7 @@ impl SubflowSet {
         now: Timestamp,
         index: SubflowIndex,
         signal: &PathSignal,
-    ) -> Option<Box<Subflow>> {
+    ) -> Option<Subflow> {
         let slot = &mut self.slots[index.0];
         slot.next_generation = slot.next_generation.wrapping_add(1) % SEGMENT_MARKER;
         let generation = slot.next_generation;

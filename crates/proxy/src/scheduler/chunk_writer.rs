@@ -39,12 +39,14 @@ pub(super) struct ChunkWriter<'a> {
 impl<'a> ChunkWriter<'a> {
     /// Starts a packet of `packet_size` bytes on a priority subflow.
     pub(super) fn for_stream(now: Timestamp, subflow: &'a mut Subflow, packet_size: usize) -> Self {
+        subflow.prefetch_connection();
         let capacity = subflow.get_stream_capacity(packet_size);
         Self { now, subflow, bytes: Vec::new(), capacity, is_datagram: false, header_end: 0 }
     }
 
     /// Starts a DATAGRAM frame of at most `capacity` bytes on an elastic subflow.
     pub(super) fn for_datagram(now: Timestamp, subflow: &'a mut Subflow, capacity: usize) -> Self {
+        subflow.prefetch_connection();
         let mut bytes = Vec::from(FRAME_BUFFER.take());
         bytes.resize(FRAME_OFFSET, 0);
         let number = subflow.elastic.next_number;

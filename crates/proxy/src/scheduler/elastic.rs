@@ -167,8 +167,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         }
         let (mut order, mut path_count) = ([0; MAX_PATHS], 0);
         for path in 0..MAX_PATHS {
-            if self.is_elastic_timer_due(path) || (has_sources && self.subflows.has_subflows(path))
-            {
+            let is_routed = self.routes.control == Some(path)
+                || self.routes.usable[Class::Video as usize][path]
+                || self.routes.usable[Class::Bulk as usize][path];
+            if self.is_elastic_timer_due(path) || (has_sources && is_routed) {
                 order[path_count] = path;
                 path_count += 1;
             }
@@ -210,7 +212,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     /// Tells the flow table how many unsent bytes keep the slow paths busy.
     fn update_read_ahead(&mut self) {
         for class in [Class::Video, Class::Bulk] {
-            if self.flows.get_scheduled_count(class) > 0 {
+            if self.flows.may_need_read_ahead(class) {
                 let is_single_path = self.get_only_path(class).is_some();
                 self.flows.is_single_path[class as usize] = is_single_path;
                 let leads = (0..MAX_PATHS)

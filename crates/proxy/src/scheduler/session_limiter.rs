@@ -28,12 +28,18 @@ pub(crate) struct SessionLimiter {
     expires_at: Timestamp,
     /// When each class may send next.
     send_times: [Timestamp; 4],
+    /// Until then, this end lacks the CPU time to send its backlog.
+    cpu_limited_until: Timestamp,
 }
 
 impl SessionLimiter {
     pub(crate) fn set_limits(&mut self, now: Timestamp, limits: RateLimits) {
         self.limits = limits;
         self.expires_at = now + LIFETIME;
+    }
+
+    pub(crate) fn record_cpu_shortage(&mut self, now: Timestamp) {
+        self.cpu_limited_until = now + LIFETIME;
     }
 
     /// Returns the limit of `class` in bytes per second.
@@ -43,7 +49,8 @@ impl SessionLimiter {
 
     /// Whether a backlog of `class` is due to the data centre, and must not spill onto other paths.
     pub(super) fn is_single_path(&self, now: Timestamp, class: Class) -> bool {
-        self.get_rate(now, class).is_some()
+        now < self.cpu_limited_until
+            || self.get_rate(now, class).is_some()
             || self.get_rate(now, Class::Bulk).is_some_and(|rate| rate < LOW_BULK_RATE)
     }
 

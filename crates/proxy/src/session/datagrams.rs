@@ -96,22 +96,32 @@ impl Session {
         if self.datagrams.outcomes.undelivered.is_empty() { send_at } else { now }
     }
 
-    /// Takes a packet from `path` for which [`is_direct_packet`](crate::is_direct_packet) holds.
+    /// Takes an urgent packet from `path` for which [`is_direct_packet`](crate::is_direct_packet) holds.
     pub fn handle_direct_packet(
         &mut self,
         now: Timestamp,
         path: usize,
+        packet: BytesMut,
+    ) -> DirectInput {
+        self.receive_direct_packet(now, path, Class::Voice, packet)
+    }
+
+    pub(super) fn receive_direct_packet(
+        &mut self,
+        now: Timestamp,
+        path: usize,
+        class: Class,
         mut packet: BytesMut,
     ) -> DirectInput {
         let Some(&generation) = packet.last() else { return DirectInput::Dropped };
         packet.truncate(packet.len() - 1);
-        let subflow = self.subflows.find(SubflowIndex::new(path, Class::Voice), generation);
+        let subflow = self.subflows.find(SubflowIndex::new(path, class), generation);
         let Some((frame, follows_gap)) = subflow.and_then(|it| it.open_direct_packet(packet))
         else {
             return DirectInput::Dropped;
         };
         // The turn measures the loss.
-        self.needs_turn |= follows_gap;
+        self.needs_turn |= follows_gap && class < Class::Video;
         if let Ok((Some(DatagramHeader::Application(header)), payload)) = split_record(&frame) {
             self.received_at = now;
             let header_length = frame.len() - payload.len();
@@ -120,8 +130,7 @@ impl Session {
                 None => DirectInput::Dropped,
             };
         }
-        let result =
-            self.handle_incoming(now, path, Class::Voice, generation, Incoming::Datagram(frame));
+        let result = self.handle_incoming(now, path, class, generation, Incoming::Datagram(frame));
         result.unwrap_or_else(|error| self.handle_protocol_error(error));
         DirectInput::Message
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use nestgate_wire::{Class, ResetReason, Timestamp, encode_record, prefetch_value, split_record};
+use nestgate_wire::{Class, ResetReason, Timestamp, encode_record, split_record};
 
 use super::{DirectInput, Session};
 use crate::chunk::StreamItem;
@@ -16,15 +16,6 @@ use crate::quic::subflow::Incoming;
 use crate::quic::subflow_set::SubflowIndex;
 
 impl Session {
-    /// Prefetches what a packet of video or bulk from `path` reads of the session itself.
-    pub fn prefetch_stream_state(&self, path: usize) {
-        self.subflows.prefetch_slot(SubflowIndex::new(path, Class::Video));
-        prefetch_value(&self.received_at);
-        prefetch_value(&self.peer);
-        prefetch_value(&self.flows);
-        prefetch_value(&self.incoming);
-    }
-
     /// Takes a packet of the subflow with `path` and `class`, from a
     /// [`SegmentJoiner`](crate::SegmentJoiner).
     pub fn handle_packet(
@@ -35,8 +26,8 @@ impl Session {
         mut packet: BytesMut,
     ) {
         if is_direct_packet(&packet) {
-            if let DirectInput::Datagram(_, datagram) = self.handle_direct_packet(now, path, packet)
-            {
+            let input = self.receive_direct_packet(now, path, class, packet);
+            if let DirectInput::Datagram(_, datagram) = input {
                 self.flows.events.push_back(SessionEvent::Datagram(datagram));
             }
             return;

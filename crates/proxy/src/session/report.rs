@@ -71,6 +71,8 @@ impl Session {
         path: usize,
         report: Report,
     ) -> Result<(), ProtocolError> {
+        self.prefetch_turn_state();
+        self.flows.prefetch_state();
         let length = self.flows.control.send.get_end();
         if report.control_offset > length {
             return Err(ProtocolError::AcknowledgedUnsentData {

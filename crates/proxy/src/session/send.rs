@@ -41,6 +41,12 @@ impl Session {
         self.needs_send = true;
     }
 
+    /// Records that the worker's sessions have a lasting queue for it. Video and bulk then keep to one
+    /// path each for a second: further paths would only take more CPU time and read-ahead.
+    pub fn record_cpu_shortage(&mut self, now: Timestamp) {
+        self.session_limiter.record_cpu_shortage(now);
+    }
+
     /// Applies the new limits of the pacer of `path` to all that waits for it.
     pub(super) fn reschedule_path(&mut self, path: usize) {
         self.paths[path].reschedule_backlog(path, &mut self.subflows.timers);

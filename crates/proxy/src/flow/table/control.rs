@@ -123,21 +123,32 @@ impl FlowTable {
     /// Queues an acknowledgement for every flow with new deliveries.
     pub(crate) fn announce_deliveries(&mut self) {
         self.unannounced_bytes = 0;
+        let mut bytes = Vec::new();
         while let Some(id) = self.unannounced.pop() {
-            self.announce_delivery(id);
+            self.encode_delivery(id, &mut bytes);
         }
+        self.append_control(&bytes);
     }
 
     pub(super) fn announce_delivery(&mut self, id: FlowId) {
+        let mut bytes = Vec::new();
+        self.encode_delivery(id, &mut bytes);
+        self.append_control(&bytes);
+    }
+
+    fn encode_delivery(&mut self, id: FlowId, bytes: &mut Vec<u8>) {
         let Some(flow) = self.flows.get_mut(&id) else { return };
-        let delivered @ Delivery { offset, is_finished } = flow.stream.delivered;
+        let delivered @ Delivery { offset, is_finished: finished } = flow.stream.delivered;
         if std::mem::replace(&mut flow.stream.announced, delivered) != delivered {
-            self.send_control(ControlMessage::Delivered {
-                flow: id,
-                offset,
-                finished: is_finished,
-            });
+            bytes.reserve(128);
+            encode_record(&ControlMessage::Delivered { flow: id, offset, finished }, bytes);
             self.remove_if_complete(id);
+        }
+    }
+
+    fn append_control(&mut self, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            self.control.send.append(bytes);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use nestgate_wire::{Class, Timestamp};
+use nestgate_wire::{Class, Timestamp, prefetch_span};
 
 use super::coalescing::MAX_DEFERRED_LENGTH;
 use super::{Flow, FlowTable};
@@ -16,10 +16,24 @@ const VIDEO_TURN_SIZE: usize = 16 << 10;
 /// The same toward a busy receiver, which then takes the frames of one release in one write.
 const BUSY_VIDEO_TURN_SIZE: usize = MAX_DEFERRED_LENGTH;
 
+/// Under the least read-ahead, by more than the least write.
+const LONG_BACKLOG: usize = MAX_DEFERRED_LENGTH / 4 * 3;
+
 impl FlowTable {
     /// The number of flows of `class` that have unsent bytes.
     pub(crate) fn get_scheduled_count(&self, class: Class) -> usize {
         self.schedules[class as usize].len()
+    }
+
+    /// Whether a flow of `class` may have so many unsent bytes that `read_ahead` soon limits it.
+    pub(crate) fn may_need_read_ahead(&self, class: Class) -> bool {
+        let schedule = &self.schedules[class as usize];
+        schedule.len() > 1
+            || schedule.front().is_some_and(|id| self.get_unsent_length(*id) >= LONG_BACKLOG)
+    }
+
+    pub(crate) fn prefetch_schedules(&self) {
+        prefetch_span(&self.schedules, &self.advanced_at);
     }
 
     /// The unsent bytes of a flow other than the control flow.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use nestgate_wire::Timestamp;
 
 use super::FlowTable;
-use super::scarcity::Scarcity;
+use super::memory_pressure::MemoryPressure;
 use crate::event::SessionEvent;
 use crate::flow::stream::FLOW_WINDOW;
 
@@ -36,8 +36,10 @@ impl FlowTable {
     pub(super) fn grant_write_credits(&mut self, now: Timestamp) {
         let due_flows = self.flows.iter().filter_map(|(&id, flow)| {
             let blocked_time = now - flow.window.get_block_start()?;
-            let schedules: &[_] = match self.get_scarcity(flow) {
-                Scarcity::Ample if self.is_peer_unreachable => &[OUTAGE_SCHEDULE, STALL_SCHEDULE],
+            let schedules: &[_] = match self.get_memory_pressure(flow) {
+                MemoryPressure::Low if self.is_peer_unreachable => {
+                    &[OUTAGE_SCHEDULE, STALL_SCHEDULE]
+                }
                 _ => &[STALL_SCHEDULE],
             };
             let length = flow.stream.send.get_length() + flow.window.get_credit_step();

@@ -8,8 +8,8 @@ use std::time::Duration;
 use nestgate_wire::{ClassCounters, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::memory_pressure::MemoryPressure;
 use super::round_robin::schedule_flow;
-use super::scarcity::Scarcity;
 use super::{Flow, FlowTable};
 use crate::event::SessionEvent;
 use crate::flow::stream::FLOW_WINDOW;
@@ -108,7 +108,11 @@ impl Window {
 
     /// The window that the deliveries here earn the peer.
     pub(super) fn estimate_peer_window(&self, now: Timestamp) -> usize {
-        compute_earned_window(self.peer_recent_bytes, now - self.peer_delivered_at, Scarcity::Ample)
+        compute_earned_window(
+            self.peer_recent_bytes,
+            now - self.peer_delivered_at,
+            MemoryPressure::Low,
+        )
     }
 
     pub(super) fn add_urgent_mark(&mut self) {
@@ -149,27 +153,27 @@ impl Window {
 
     /// Whether it acts like the window of a new stream.
     pub(super) fn is_initial(&self) -> bool {
-        self.get_size(self.delivered_at, Scarcity::Ample) == INITIAL_WINDOW
+        self.get_size(self.delivered_at, MemoryPressure::Low) == INITIAL_WINDOW
             && self.socket_buffer_size == INITIAL_SOCKET_BUFFER
             && !self.is_held
             && self.blocked_at.is_none()
     }
 
-    fn get_size(&self, now: Timestamp, scarcity: Scarcity) -> usize {
-        let earned = compute_earned_window(self.recent_bytes, now - self.delivered_at, scarcity);
-        earned.max(scarcity.get_initial_window()).min(self.limit.max(MIN_WINDOW))
+    fn get_size(&self, now: Timestamp, pressure: MemoryPressure) -> usize {
+        let earned = compute_earned_window(self.recent_bytes, now - self.delivered_at, pressure);
+        earned.max(pressure.get_initial_window()).min(self.limit.max(MIN_WINDOW))
     }
 
     /// The socket buffer that its deliveries need: an eighth of the window that they earn.
     fn get_needed_socket_buffer(&self) -> usize {
-        let earned = compute_earned_window(self.recent_bytes, Duration::ZERO, Scarcity::Ample);
+        let earned = compute_earned_window(self.recent_bytes, Duration::ZERO, MemoryPressure::Low);
         1 << (earned.min(self.limit) / 8).clamp(MIN_SOCKET_BUFFER, MAX_SOCKET_BUFFER).ilog2()
     }
 
     /// The part of the requested socket buffer that its deliveries earn, so that a stalled reader's
     /// stays small. A sender in slow start needs a multiple of all that it has sent.
     fn get_earned_socket_buffer(&self) -> usize {
-        let earned = compute_earned_window(self.recent_bytes, Duration::ZERO, Scarcity::Ample);
+        let earned = compute_earned_window(self.recent_bytes, Duration::ZERO, MemoryPressure::Low);
         self.requested_buffer_size.min((2 * earned).next_power_of_two()).min(self.limit / 2)
     }
 }
@@ -181,8 +185,12 @@ fn add_to_decaying_sum(sum: &mut f32, time: &mut Timestamp, now: Timestamp, leng
 }
 
 /// The window for `recent_bytes` of deliveries, of which the latest was `idle_time` ago.
-fn compute_earned_window(recent_bytes: f32, idle_time: Duration, scarcity: Scarcity) -> usize {
-    let is_recent = idle_time < scarcity.get_idle_timeout();
+fn compute_earned_window(
+    recent_bytes: f32,
+    idle_time: Duration,
+    pressure: MemoryPressure,
+) -> usize {
+    let is_recent = idle_time < pressure.get_idle_timeout();
     if is_recent { ((WINDOW_GAIN * recent_bytes) as usize).min(MAX_WINDOW) } else { 0 }
 }
 
@@ -306,7 +314,7 @@ impl FlowTable {
         let minimum =
             if self.is_single_path[class] { SINGLE_PATH_READ_AHEAD } else { MIN_READ_AHEAD };
         let read_ahead = minimum + self.read_ahead[class] / self.schedules[class].len().max(1);
-        let size = flow.window.get_size(self.advanced_at, self.get_scarcity(flow));
+        let size = flow.window.get_size(self.advanced_at, self.get_memory_pressure(flow));
         let capacity = size
             .saturating_sub(send.get_length() - send.get_withheld_length())
             .min(read_ahead.saturating_sub(send.get_unsent_length()));

@@ -102,7 +102,7 @@ fn large_datagram_travels_in_one_packet_also_after_large_ones_were_lost() {
         pair.server.poll_datagram().unwrap();
         pair.exchange_packets(10);
     }
-    assert!(pair.client.connection.stats().path.black_holes_detected > 0);
+    assert!(pair.client.quinn.connection.stats().path.black_holes_detected > 0);
     let packet = pair.seal_datagram(MAX_LARGE_PACKET - 100);
     pair.server.handle_packet(pair.now, packet);
     assert_eq!(pair.server.poll_datagram().unwrap().len(), MAX_LARGE_PACKET - 100);
@@ -146,8 +146,8 @@ fn handshake_ack_stops_the_ack_timer_until_the_repair_ping() {
     assert!(client.timer_at > now + MAX_ACK_DELAY);
     let repair_at = client.poll_timeout();
     assert_eq!(repair_at, client.ack_repair_at);
-    let ack_count = client.connection.stats().frame_tx.acks;
+    let ack_count = client.quinn.connection.stats().frame_tx.acks;
     client.handle_timeout(repair_at);
     take_packets(repair_at, &mut client);
-    assert_eq!(client.connection.stats().frame_tx.acks, ack_count + 1);
+    assert_eq!(client.quinn.connection.stats().frame_tx.acks, ack_count + 1);
 }

@@ -10,22 +10,22 @@ use super::window::{INITIAL_WINDOW, MIN_WINDOW};
 use super::{Flow, FlowTable};
 use crate::flow::budget::get_class_limit;
 
-/// How much of the memory limit is left for a stream.
+/// How much of the memory limit is in use, as a stream sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Scarcity {
-    /// At least a quarter.
-    Ample,
-    Short,
-    Exhausted,
+pub(super) enum MemoryPressure {
+    /// At most three quarters.
+    Low,
+    High,
+    Critical,
 }
 
-impl Scarcity {
+impl MemoryPressure {
     /// The window of a stream without recent deliveries, in bytes.
     pub(super) fn get_initial_window(self) -> usize {
         match self {
-            Self::Ample => INITIAL_WINDOW,
-            Self::Short => MIN_WINDOW,
-            Self::Exhausted => 1 << 10,
+            Self::Low => INITIAL_WINDOW,
+            Self::High => MIN_WINDOW,
+            Self::Critical => 1 << 10,
         }
     }
 
@@ -33,15 +33,15 @@ impl Scarcity {
     pub(super) fn get_idle_timeout(self) -> Duration {
         match self {
             // A receiver's window limit lasts at least this long without a repetition.
-            Self::Ample => Duration::from_secs(8),
-            Self::Short => Duration::from_secs(2),
-            Self::Exhausted => Duration::from_millis(250),
+            Self::Low => Duration::from_secs(8),
+            Self::High => Duration::from_secs(2),
+            Self::Critical => Duration::from_millis(250),
         }
     }
 }
 
 impl FlowTable {
-    pub(super) fn get_scarcity(&self, flow: &Flow) -> Scarcity {
+    pub(super) fn get_memory_pressure(&self, flow: &Flow) -> MemoryPressure {
         let limit = get_class_limit(self.reservation.budget.get_limit().memory, flow.profile.class);
         let projection = self.reservation.get_projection();
         // An eviction frees the memory beyond a share for the owners that have headroom.
@@ -50,11 +50,11 @@ impl FlowTable {
             if self.is_peer_unreachable { projection.in_outage } else { projection.current };
         let memory = memory.saturating_sub(freed);
         if memory <= limit / 4 * 3 {
-            Scarcity::Ample
+            MemoryPressure::Low
         } else if memory <= limit {
-            Scarcity::Short
+            MemoryPressure::High
         } else {
-            Scarcity::Exhausted
+            MemoryPressure::Critical
         }
     }
 }
