@@ -38,8 +38,10 @@ impl FlowTable {
         }
         self.counters[flow.profile.class as usize].stream_bytes_accepted += length as u64;
         let id = self.release_opening(id);
+        // A writer whose window is full cannot add to the bytes that would wait.
+        let is_blocked = self.is_one_way(id) && self.get_write_capacity(id) == 0;
         if let Some(flow) = self.flows.get_mut(&id)
-            && !self.coalescer.defer_write(self.advanced_at, id, flow, length)
+            && (!self.coalescer.defer_write(self.advanced_at, id, flow, length) || is_blocked)
         {
             schedule_flow(&mut self.schedules, id, flow);
         }

@@ -747,6 +747,30 @@ fn busy_receiver_joins_the_parts_of_a_one_way_chunk_until_the_next_report() {
     assert_eq!(write_readable_streams(table), [(b, 5000)]);
 }
 
+/// Makes the shop's streams one-way toward a full receiver, with all their bytes in flight.
+fn start_one_way_streams(table: &mut FlowTable, ids: &[FlowId]) {
+    for id in ids.repeat(33) {
+        table.write_stream(id, &[0; 2000]);
+        while table.flows.get_mut(&id).unwrap().stream.send.take_unsent(0, 1 << 20).is_some() {}
+    }
+    assert_eq!(table.find_sendable_flow(Class::Video, 0), None);
+    table.coalescer.peer_batch_time = Duration::from_millis(8);
+}
+
+#[test]
+fn deferred_stream_is_released_when_its_window_is_full() {
+    let mut pair = Pair::new();
+    let id = consume_first_bytes(&mut pair, Class::Video).0;
+    let table = &mut pair.tables[SHOP];
+    start_one_way_streams(table, &[id]);
+    table.flows.get_mut(&id).unwrap().window.limit = 100_000;
+    let sendable_flows = [10_000, 10_000].map(|length| {
+        table.write_stream(id, &vec![0; length]);
+        table.find_sendable_flow(Class::Video, 0)
+    });
+    assert_eq!(sendable_flows, [None, Some(id)]);
+}
+
 #[test]
 fn deferred_streams_keep_their_phases_unless_they_fit_one_packet() {
     for (length, offset_millis, expected_millis) in
@@ -755,12 +779,7 @@ fn deferred_streams_keep_their_phases_unless_they_fit_one_packet() {
         let mut pair = Pair::new();
         let ids = [(); 2].map(|()| consume_first_bytes(&mut pair, Class::Video).0);
         let (table, start) = (&mut pair.tables[SHOP], pair.now);
-        for id in ids.repeat(33) {
-            table.write_stream(id, &[0; 2000]);
-            while table.flows.get_mut(&id).unwrap().stream.send.take_unsent(0, 1 << 20).is_some() {}
-        }
-        assert_eq!(table.find_sendable_flow(Class::Video, 0), None);
-        table.coalescer.peer_batch_time = Duration::from_millis(8);
+        start_one_way_streams(table, &ids);
         let mut released_millis = [None; 2];
         for millis in (0..600).step_by(10) {
             table.advanced_at = start + Duration::from_millis(millis);

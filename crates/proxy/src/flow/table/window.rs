@@ -297,7 +297,7 @@ impl FlowTable {
         }
     }
 
-    fn get_write_capacity(&self, id: FlowId) -> usize {
+    pub(super) fn get_write_capacity(&self, id: FlowId) -> usize {
         let Some(Flow { window, stream, .. }) = self.flows.get(&id).map(Box::as_ref) else {
             return 0;
         };
