@@ -33,10 +33,14 @@ pub const STREAM_BUDGET: Duration = Duration::from_micros(800);
 /// The least time between the iterations of a loaded worker.
 const CYCLE_LENGTH: Ramp =
     Ramp { utilization: 0.25..0.7, time: Duration::from_micros(150)..Duration::from_micros(1500) };
-/// The length of a burst of video or bulk, which queues ahead of voice on a full link. Pacers take at
-/// most 4 ms, which is three packets at 8 Mbit/s. The rest only makes writes and reports less frequent.
+/// The length of a burst of video or bulk, which queues ahead of voice on a full link. The maximum
+/// is three packets at 8 Mbit/s.
 const BATCH_TIME: Ramp =
-    Ramp { utilization: 0.4..0.9, time: Duration::ZERO..Duration::from_millis(8) };
+    Ramp { utilization: 0.4..0.7, time: Duration::ZERO..Duration::from_millis(4) };
+/// A nearly full worker adds this, whatever its number of shops. Pacers ignore it, and one-way streams
+/// wait longer for fewer writes and reports (`journal/fast-path-events.md`).
+const EXTRA_BATCH_TIME: Ramp =
+    Ramp { utilization: 0.55..0.8, time: Duration::ZERO..Duration::from_millis(4) };
 /// A worker's utilization counts once for this many of its shops, and at most `MAX_UTILIZATION_FACTOR`
 /// times. A shared worker thus batches early, and a cheaper one no less (`journal/hub-fast-path.md`).
 /// With fewer shops its cycle stays short, because that is a part of a fast flow's round trip.
@@ -180,7 +184,9 @@ impl WakeupModerator {
 
     /// See [`Edge::set_batch_time`](nestgate_node::Edge::set_batch_time).
     pub fn get_batch_time(&self) -> Duration {
-        BATCH_TIME.get_time(self.get_utilization() * self.shop_factor.max(1.0))
+        let utilization = self.get_utilization();
+        BATCH_TIME.get_time(utilization * self.shop_factor.max(1.0))
+            + EXTRA_BATCH_TIME.get_time(utilization)
     }
 
     /// Sleeps outside epoll, so that arriving packets cause no wake-up. Returns whether the time
@@ -227,7 +233,7 @@ mod tests {
     #[test]
     fn cycle_and_batch_time_grow_with_utilization() {
         for (work_micros, expected_cycle, expected_batch) in
-            [(20, 150..151, 0..1), (55, 1030..1070, 2300..2500), (95, 1500..1501, 8000..8001)]
+            [(20, 150..151, 0..1), (55, 1030..1070, 1900..2100), (95, 1500..1501, 8000..8001)]
         {
             let mut now = Timestamp::ZERO + Duration::from_secs(1);
             let mut moderator = WakeupModerator::new(now);
@@ -256,7 +262,7 @@ mod tests {
         moderator.average_work = moderator.average_length;
         moderator.set_shop_count(2);
         assert_eq!(moderator.get_length(), CYCLE_LENGTH.time.start);
-        assert_eq!(moderator.get_batch_time(), BATCH_TIME.time.end);
+        assert_eq!(moderator.get_batch_time(), BATCH_TIME.time.end + EXTRA_BATCH_TIME.time.end);
     }
 
     #[test]
