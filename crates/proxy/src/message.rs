@@ -133,7 +133,7 @@ pub(crate) struct Report {
     /// The bytes of flow 0 received in order.
     pub(crate) control_offset: u64,
     /// One entry for each usable subflow.
-    pub(crate) subflows: SubflowReceipts,
+    pub(crate) subflows: Vec<SubflowReceipt>,
     /// The latest datagrams that were delivered or expired.
     pub(crate) datagrams: Vec<DatagramReceipt>,
     /// Present about once per second.
@@ -150,9 +150,6 @@ pub(crate) struct Report {
     /// sender expects the same of its peer.
     pub(crate) interval_millis: u8,
 }
-
-/// Those of two paths need no allocation.
-pub(crate) type SubflowReceipts = SmallVec<[SubflowReceipt; 4]>;
 
 /// What tightens the receiver's bound of the clock offset. Times are microseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use crate::flow::table::FlowTable;
-use crate::message::{Report, SubflowReceipts};
+use crate::message::{Report, SubflowReceipt};
 use crate::quic::connection::{ConnectionKind, ConnectionSettings};
 use crate::quic::segment::SEGMENT_MARKER;
 use crate::quic::segmented_packet::SegmentedPacket;
@@ -470,7 +470,7 @@ impl SubflowSet {
         next_connect_at
     }
 
-    pub(crate) fn make_receipts(&mut self, now: Timestamp) -> SubflowReceipts {
+    pub(crate) fn make_receipts(&mut self, now: Timestamp) -> Vec<SubflowReceipt> {
         self.slots
             .iter_mut()
             .enumerate()
