@@ -9,6 +9,7 @@ mod offload;
 #[cfg(test)]
 mod offload_tests;
 mod queued_packet;
+mod spacing;
 mod sparse;
 
 use std::collections::VecDeque;
@@ -17,9 +18,10 @@ use std::time::Duration;
 use nestgate_wire::{SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::confirmation::UnconfirmedPackets;
+pub(crate) use self::confirmation::{UnconfirmedPackets, is_udp};
 pub use self::offload::{MAX_GSO_SEGMENTS, SegmentLayout, complete_checksum};
 use self::queued_packet::QueuedPacket;
+use self::spacing::BatchSpacing;
 use self::sparse::SparsePackets;
 
 /// The largest routed IP packet. It fits one QUIC DATAGRAM frame on a 1,500-byte path.
@@ -59,6 +61,9 @@ pub struct RoutedQueue {
     /// fragments of its source come between two of its own. Entries can be stale.
     continued_flows: VecDeque<u64>,
     sparse: SparsePackets,
+    pub(crate) spacing: BatchSpacing,
+    /// The bucket of the latest packet that has left.
+    latest_bucket: u64,
     byte_count: usize,
     /// Until then, the queue can hold packets that have waited for a working path.
     stalled_until: Timestamp,
@@ -148,6 +153,10 @@ impl RoutedQueue {
             flow.deficit = ROUTED_MTU as isize;
             self.new_flows.push_back(bucket);
         }
+        // Only the flow that was spaced waits.
+        if bucket != self.latest_bucket {
+            self.spacing.next_send_at = Timestamp::ZERO;
+        }
         if flow.byte_count <= ROUTED_MTU {
             self.sparse.push_entry(now, bucket);
         }
@@ -204,6 +213,11 @@ impl RoutedQueue {
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
         self.byte_count
+    }
+
+    /// Whether all waiting packets belong to the flow that has sent last.
+    pub(crate) fn has_one_flow(&self) -> bool {
+        self.flows.get(&self.latest_bucket).is_some_and(|flow| flow.byte_count == self.byte_count)
     }
 
     pub(crate) fn release_spare_capacity(&mut self) {
@@ -367,6 +381,7 @@ impl RoutedQueue {
         }
         flow.byte_count -= removed_bytes;
         self.byte_count -= removed_bytes;
+        self.latest_bucket = bucket;
         self.record_continuation(bucket);
         popped
     }

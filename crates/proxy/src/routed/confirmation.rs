@@ -214,7 +214,7 @@ impl ClassPackets {
 }
 
 /// IPv6 extension headers other than the fragment header hide the protocol.
-fn is_udp(packet: &[u8]) -> bool {
+pub(crate) fn is_udp(packet: &[u8]) -> bool {
     let protocol_index = match packet.get(6) {
         _ if is_ipv4(packet) => 9,
         Some(&IPV6_FRAGMENT_HEADER) => 40,

@@ -12,7 +12,7 @@ use crate::quic::connection::DATAGRAM_OVERHEAD;
 use crate::quic::segment::TRAILER_LENGTH;
 use crate::quic::subflow_set::SubflowIndex;
 use crate::routed::batch::{ENTRY_HEADER_LENGTH, write_entry_header};
-use crate::routed::{PopLimits, ROUTED_MTU};
+use crate::routed::{PopLimits, ROUTED_MTU, is_udp};
 
 /// The fewest segments for which packets are batched. Below that, a batch saves nothing.
 const MIN_BATCH_SEGMENTS: usize = 4;
@@ -21,7 +21,10 @@ const ACK_RESERVE: usize = 24;
 
 impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     pub(super) fn has_routed_packets(&self, path: usize, class: Class) -> bool {
-        !self.routed[class as usize].is_empty() && self.routes.get_routed_path(class) == Some(path)
+        let queue = &self.routed[class as usize];
+        !queue.is_empty()
+            && self.now >= queue.spacing.next_send_at
+            && self.routes.get_routed_path(class) == Some(path)
     }
 
     /// Sends routed packets of `class` if it is their turn, and returns their bytes. A turn of video
@@ -47,7 +50,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
             }
         };
         let (rtt, mut bytes) = (self.get_base_rtt(path), 0);
-        while bytes < min_bytes && !self.routed[class as usize].is_empty() {
+        while bytes < min_bytes && self.has_routed_packets(path, class) {
             let segment_count = self.compute_batch_segments(path, min_bytes - bytes);
             let sent_bytes = if segment_count >= MIN_BATCH_SEGMENTS {
                 self.send_routed_batch(path, class, segment_count)
@@ -66,6 +69,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
 
     /// Sends a packet of a sparse flow of `class` that has had no turn in time, or sets the timer.
     pub(super) fn send_overdue_routed(&mut self, path: usize, class: Class) {
+        let queue = &self.routed[class as usize];
+        if !queue.is_empty() && queue.spacing.next_send_at > self.now {
+            self.timeout = self.timeout.min(queue.spacing.next_send_at);
+        }
         if !self.has_routed_packets(path, class)
             || !self.subflows.is_working(path, class, &self.paths[path].controller.signal)
         {
@@ -148,6 +155,10 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         self.flows.events.extend(unconfirmed.build_refusals(dropped));
         let Some((start, number, last_segment_size)) = last_entry else { return Some(0) };
         if frame.len() > segment_size {
+            if queue.has_one_flow() && is_udp(&frame[start + ENTRY_HEADER_LENGTH..]) {
+                let path_rate = self.paths[path].controller.get_estimate();
+                queue.spacing.record_batch(self.now, frame.len(), path_rate);
+            }
             let number =
                 unconfirmed.record_batch(self.now, class, receipt_rtt, number, frame.len());
             write_entry_header(&mut frame[start..], number, last_segment_size);
