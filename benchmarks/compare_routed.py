@@ -22,7 +22,7 @@ def main() -> None:
     parser.add_argument(
         "stacks",
         nargs="*",
-        default=[str(DEFAULT_BINARY.with_name("nestgate")), "wireguard-go", "bare"],
+        default=[str(DEFAULT_BINARY), "wireguard-go", "bare"],
         help="paths of nestgate binaries, `wireguard-go` and `bare`",
     )
     parser.add_argument("--links", nargs="+", choices=LINKS, default=LINKS)

@@ -1,6 +1,6 @@
 # A flood of routed UDP delays new and passed payments
 
-Found by an independent model tester: `journey-6` and `journey-8`. Both are open, and `23df9d0` has shorter delays.
+Found by an independent model tester: `journey-6` and `journey-8`. Both are fixed by [taps of the device](routed-fast-path.md#queues).
 
 ## Symptom
 
@@ -24,4 +24,4 @@ A fixed rate limit in the kernel's rules would drop routed packets on hosts that
 
 ## Tests
 
-Both cases, which are marked as open.
+Both cases.

@@ -42,7 +42,7 @@ One TCP download for 3 s, five runs of each, alternating the route. CPU time is 
 | to the owner, with TSO on the TUN devices | 2,102 (1,733 to 3,063) | 2.8 |
 | to the other connector, with TSO | 1,307 (1,017 to 1,613) | 6.1 |
 
-Offload is off with `routed_tcp_ports`, because routed TCP would need segmentation in user space.
+Offload was off with `routed_tcp_ports`, until the routed path [took GSO packets](routed-fast-path.md).
 
 ## Published routes
 

@@ -323,6 +323,9 @@ impl<G: Edge> Applications<G> for EdgeSockets {
         if let Some(tun) = &mut self.tun {
             self.tcp.answer_syns(&mut self.dispatcher.syns, &self.raw, tun);
             tun.flush_writes();
+            if std::mem::take(&mut tun.has_fast_flow) {
+                moderator.record_routed_flow();
+            }
         }
     }
 

@@ -74,6 +74,7 @@ pub struct WakeupModerator {
     average_length: Duration,
     average_work: Duration,
     fast_stream_until: Timestamp,
+    routed_flow_until: Timestamp,
     urgent_only_count: u32,
     /// The start of the latest iteration that took video and bulk.
     admitted_at: Timestamp,
@@ -96,6 +97,7 @@ impl WakeupModerator {
             average_length: 2 * MAX_LOADED_WAIT,
             average_work: Duration::ZERO,
             fast_stream_until: Timestamp::ZERO,
+            routed_flow_until: Timestamp::ZERO,
             urgent_only_count: 0,
             admitted_at: now,
             slice_end: now,
@@ -177,6 +179,14 @@ impl WakeupModerator {
         self.fast_stream_until = self.started_at + FAST_STREAM_HOLD;
     }
 
+    /// Records a fast routed flow. Each sleep adds to its RTT, and so lowers its rate. A worker with
+    /// many shops sleeps nevertheless (`journal/routed-fast-path.md`).
+    pub(crate) fn record_routed_flow(&mut self) {
+        if self.shop_factor <= 1.0 {
+            self.routed_flow_until = self.started_at + FAST_STREAM_HOLD;
+        }
+    }
+
     /// Whether iterations are so frequent that a sleep is likely to save wake-ups.
     pub(crate) fn is_loaded(&self) -> bool {
         self.average_length < self.get_loaded_length()
@@ -206,6 +216,9 @@ impl WakeupModerator {
     }
 
     fn get_length(&self) -> Duration {
+        if self.started_at < self.routed_flow_until {
+            return Duration::ZERO;
+        }
         if self.started_at < self.fast_stream_until {
             return CYCLE_LENGTH.time.start;
         }

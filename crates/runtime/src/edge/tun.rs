@@ -74,6 +74,8 @@ pub(super) struct TunDevice {
     /// TCP tolerates the duplicates.
     unfiltered_count: usize,
     coalescer: Coalescer,
+    /// Whether a GSO packet was read or written. The owner resets it.
+    pub(super) has_fast_flow: bool,
     /// Whether the device has its offloads and taps. A predecessor reads it until the worker starts.
     is_configured: bool,
     /// The latest reading of the kernel's count of packets that did not fit the device's queue.
@@ -107,6 +109,7 @@ impl TunDevice {
             tap_filters: TcpFilter::build_pair(None),
             unfiltered_count: 0,
             coalescer: Coalescer::default(),
+            has_fast_flow: false,
             is_configured: false,
             drop_count: read_drop_count(name),
         })
@@ -223,7 +226,10 @@ impl TunDevice {
         let bytes = buffer.get_mut(..length)?;
         let is_skipped = is_device && self.is_tapped(bytes);
         Some(match (!is_skipped).then(|| apply_header(header, bytes)).flatten() {
-            Some(layout) => TunPacket { bytes, layout, received_at },
+            Some(layout) => {
+                self.has_fast_flow |= layout.is_some();
+                TunPacket { bytes, layout, received_at }
+            }
             None => TunPacket { bytes: &[], layout: None, received_at },
         })
     }
@@ -240,6 +246,7 @@ impl TunDevice {
     /// Writes an ordinary packet, or a GSO packet with `segment_size`, at the latest in
     /// [`flush_writes`](Self::flush_writes).
     pub(super) fn write_packet(&mut self, packet: Bytes, segment_size: u16) {
+        self.has_fast_flow |= segment_size != 0;
         self.coalescer.add_packet(packet, segment_size, &mut |it| write_slices(&self.file, it));
     }
 
