@@ -43,3 +43,42 @@ a second. UDP does not tolerate them, so it has no tap.
 
 A first version read the device in the first iteration after an upgrade, before the inherited policy was in force, and refused 16
 of 2,654 connections (`review-7`).
+
+## HTTP/3 is limited by its client's socket
+
+With offloads, ngtcp2 stayed at 470 to 590 Mbit/s, and no core was over 45% busy. I expected the controller's ramp, or reordering.
+The rate was flat after 0.4 s and the gateways dropped nothing, but the client's `UdpRcvbufErrors` rose by 1,000 to 1,600 in 400 MB.
+Each hop joins what has arrived during its sleep, two batches overflow a default socket, and Cubic keeps its window near that size.
+The rate is then that window over the RTT.
+
+One run each, in namespaces on a busy machine, in Mbit/s. The last four rows ran at a quieter time:
+
+| change | HTTP/3 | TCP |
+| --- | --- | --- |
+| none (release 0.2.1, three runs) | 582-657 | 515-598 |
+| offloads and batches | 474 | 2,528 |
+| and the shortest cycle after 48 kB of reads, on a newer main | 590 | 4,299 |
+| and no sleep at the shop and the connector | 858 | 4,572 |
+| and none at the hub | 679 | 5,366 |
+| no sleep anywhere, again | 1,069 | |
+| and batches of at most 16 kB | 1,079 | |
+| or batches spaced at 1.1, 1.2 and 1.5 times the flow's average rate (16, 32 and 32 kB) | 1,158, 1,235, 1,216 | |
+| or whole batches spaced at 1.2 times | 1,282 | |
+
+Kept: no sleep at a worker with at most 16 shops while it moves GSO packets, and spacing at 1.5 times for a lone UDP flow. The hub
+still sleeps. It cannot tell routed packets from streams, and its CPU time is what an operator pays for.
+
+## Results, and what stands in the way
+
+[The figures](../docs/benchmarks.md#routed-traffic) put a TCP download at 1.57 times wireguard-go, and an upload at 1.1 times.
+**HTTP/3 misses its aim** of 90% of a bare link: it has 59%, and 0.83 times wireguard-go. At 20 ms it has 0.7 times, where a batch
+is still a burst at the client. Spacing starts only at 500 Mbit/s; a lower floor was not tried.
+
+- With 100 flows, the connector's core is full, its TUN queue overflows, and nftables and routing lead its profile. On veth, that core
+  also runs the server's transmissions.
+- Single UDP datagrams were not profiled. Both stacks are near 80,000 a second, so iperf3 may be the limit.
+- The idle exchange was not shortened. It wakes six workers, where the peer's wakes four processes.
+- A routed packet that a pool passes on is still split into segments.
+- In one of three runs, a download directly after 32 unlimited UDP uploads had 0.3 Mbit/s for its 3 s. The others had 4.0 and 5.1 Gbit/s.
+
+A first version never recovered from a length limit under four segments, because only batches raised it. Single packets now do.

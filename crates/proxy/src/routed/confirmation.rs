@@ -91,6 +91,12 @@ impl UnconfirmedPackets {
         number
     }
 
+    /// Takes a packet of `length` bytes that has left alone. A limit that permits no batch grows only
+    /// by these, so slowly that trying a batch again loses under 1% of the packets.
+    pub(crate) fn record_single_packet(&mut self, length: usize) {
+        self.length_limit.record_outcome(length / 16, true);
+    }
+
     /// The longest batch, given the losses of earlier ones.
     pub(crate) fn get_max_batch_length(&self) -> usize {
         self.length_limit.get_max_length()

@@ -118,5 +118,7 @@ fn lost_batch_halves_the_length_of_the_next_and_causes_no_error() {
         }
         assert_eq!(sent.pop_lost_packet(Timestamp::MAX), None);
         assert!((20_000..25_000).contains(&sent.get_max_batch_length()));
+        (0..1000).for_each(|_| sent.record_single_packet(ROUTED_MTU));
+        assert!((25_000..30_000).contains(&sent.get_max_batch_length()));
     }
 }

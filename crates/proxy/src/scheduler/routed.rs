@@ -170,6 +170,7 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
     fn send_routed_packet(&mut self, path: usize, class: Class, packet: &[u8]) -> Option<usize> {
         let rtt = self.get_receipt_rtt(path);
         let number = self.unconfirmed_routed.record_packet(self.now, class, rtt, packet);
+        self.unconfirmed_routed.record_single_packet(packet.len());
         let mut frame = Vec::with_capacity(packet.len() + 5);
         encode_record(&DatagramHeader::Routed { number }, &mut frame);
         frame.extend_from_slice(packet);
