@@ -80,5 +80,7 @@ is still a burst at the client. Spacing starts only at 500 Mbit/s; a lower floor
 - The idle exchange was not shortened. It wakes six workers, where the peer's wakes four processes.
 - A routed packet that a pool passes on is still split into segments.
 - In one of three runs, a download directly after 32 unlimited UDP uploads had 0.3 Mbit/s for its 3 s. The others had 4.0 and 5.1 Gbit/s.
+  A loop of both loads stalled 4 of 8 downloads of 2 s, and kept all 6 under 35 Mbit/s before this work. The connector's queue drops the
+  packets. The likely cause, not confirmed, is the rate limit that an overload by uploads puts on downloads.
 
 A first version never recovered from a length limit under four segments, because only batches raised it. Single packets now do.
