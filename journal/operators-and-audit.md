@@ -71,8 +71,20 @@ and "after" a development build, which also has labels.
 
 Compressed, the import's record has 126 kB, and that of all tokens 280 kB. The helpdesk's has 1.7 MB, as gateways need its whole keys.
 
+## An independent test
+
+A model that had not written the code found these. Each has a test now.
+
+| fault | fix |
+| --- | --- |
+| A client that found two requests at once ordered them by the operators' clocks. With a clock 60 s ahead, a replaced token became valid again. A backdated request that gave a used token to another shop left the first shop pending, so the helpdesk could replace its device | Each request for tokens has an index, which the hub requires to exceed all that it has. A check for duplicate tokens would have fixed only the second half |
+| Two equal pushes in one millisecond had one record, which the loser deleted | A nonce |
+| A removed administrator who became a viewer deleted the trail, with the old password and the viewer's certificate, which was the gateways' | Readers have their own certificate, with which the request filter passes no write. Refusing only the administrator's login would have left the gateways' password, which derives from it |
+| Repeating an administrator's interrupted removal wrote no new credentials | The command reads from the trail whether they are due. That also copies the removed operator's records, which a restore had lost for good |
+
 ## What is left
 
 - `metrics.token` is shared, so a removed operator reads the status until it is replaced.
-- A renewal keeps etcd's passwords. So an administrator cannot be demoted: with a viewer's certificate, the password would work again.
+- A renewal keeps etcd's passwords, so a removed administrator who steals a hub's certificate can write the whole store.
+- Whoever can read a directory store can hold its lock. A private lock file would not exclude the writers of 0.2.1.
 - A rollback of the store that a commit follows before any gateway has written a lost request again loses that token, and its enrollment.

@@ -6,7 +6,9 @@ use nestgate_policy::OperatorRole;
 use nestgate_wire::PublicKey;
 
 use super::etcd::{EtcdBackend, Login, OPERATOR_USER};
-use super::member::{build_client_config, copy_certificates, find_gateway_credentials};
+use super::member::{
+    build_client_config, build_reader_config, copy_certificates, find_gateway_credentials,
+};
 use crate::config::{EtcdConfig, StoreConfig};
 
 /// Where an operator's directory has the credentials of the operator, and those for new gateways.
@@ -32,7 +34,7 @@ impl StoreConfig {
             Self::Etcd(etcd) => etcd.endpoints.clone(),
         };
         if let Some((etcd, login)) = self.load_administrator_login()? {
-            let gateway = find_gateway_credentials(etcd);
+            let (gateway, reader) = (find_gateway_credentials(etcd), build_reader_config(etcd));
             let write_credentials = |source, login: &Login, path| {
                 login.save(&copy_certificates(source, &directory.join(path))?.get_login_file())
             };
@@ -40,10 +42,11 @@ impl StoreConfig {
                 write_credentials(etcd, &login, CLIENT_PATH)?;
                 write_credentials(&gateway, &login.derive_gateway_login(), GATEWAY_PATH)?;
             } else {
-                // With that certificate, the members' request filter applies.
+                // With either certificate, the members' request filter applies.
+                let reader = Some(&reader).filter(|it| it.key_file.exists()).unwrap_or(&gateway);
                 let login = login.derive_reader_login(key);
                 EtcdBackend::new(etcd)?.add_reader(&login)?;
-                write_credentials(&gateway, &login, CLIENT_PATH)?;
+                write_credentials(reader, &login, CLIENT_PATH)?;
             }
         }
         Ok(Self::Etcd(EtcdConfig {

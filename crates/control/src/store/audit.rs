@@ -39,6 +39,8 @@ const COPY_DIRECTORY_NAME: &str = "audit-copy";
 pub(super) struct Record {
     /// In Unix milliseconds, by the operator's clock.
     pub(super) time_ms: u64,
+    /// Gives equal concurrent commands different keys, as the one that fails deletes its record.
+    nonce: [u8; 8],
     pub(super) operator: String,
     pub(super) operator_key: PublicKey,
     pub(super) content: Content,
@@ -120,10 +122,15 @@ impl SignedRecord {
     pub(super) fn sign(operator: &str, key: &SigningKey, content: Content) -> anyhow::Result<Self> {
         let record = Record {
             time_ms: get_unix_time().as_millis() as u64,
+            nonce: rand::random(),
             operator: operator.to_owned(),
             operator_key: key.derive_public_key(),
             content,
         };
+        Self::sign_record(record, key)
+    }
+
+    pub(super) fn sign_record(record: Record, key: &SigningKey) -> anyhow::Result<Self> {
         let body = postcard::to_vec(&record)?;
         let bytes = encode_record(&(key.sign_message(&build_message(&body)), body))?;
         Ok(Self::new(record, bytes))
@@ -160,14 +167,19 @@ impl Store {
     ) -> anyhow::Result<bool> {
         self.backend.write(&record.key, &record.bytes)?;
         let is_committed = commit()?;
-        let result = match is_committed {
-            true => self.open_audit_copy().and_then(|copy| copy.write(&record.key, &record.bytes)),
-            false => self.backend.delete(&record.key),
-        };
-        if let Err(error) = result {
-            tracing::warn!("the audit record {}: {error:#}", record.key);
+        if is_committed {
+            self.save_record_copy(record);
+        } else if let Err(error) = self.backend.delete(&record.key) {
+            tracing::warn!("cannot delete the audit record {}: {error:#}", record.key);
         }
         Ok(is_committed)
+    }
+
+    /// Adds `record`, which has taken effect, to this operator's copy.
+    pub(super) fn save_record_copy(&self, SignedRecord { key, bytes, .. }: &SignedRecord) {
+        if let Err(error) = self.open_audit_copy().and_then(|copy| copy.write(key, bytes)) {
+            tracing::warn!("cannot copy the audit record {key}: {error:#}");
+        }
     }
 
     /// The parents of the next record. `policy` is the newest version.

@@ -40,6 +40,9 @@ const LOG_BYTES: u64 = 128_000_000;
 
 /// The directory of the credentials of hubs and connectors, and the subject of their certificate.
 const GATEWAY_NAME: &str = "gateway";
+/// The subject of the certificate of viewers and helpdesk operators. It ends with [`GATEWAY_NAME`], so
+/// that a member of release 0.2.1 filters their requests too.
+const READER_NAME: &str = "reader-gateway";
 /// Precedes a member's number in the name of its directory, and in the subject of its certificate.
 const MEMBER_NAME_PREFIX: &str = "member-";
 
@@ -62,7 +65,8 @@ pub fn create_etcd_cluster(
 }
 
 /// Writes the same directories for the existing cluster of `operator`, under new authorities.
-/// Passwords stay, because the members' data has them, and they are of no use without a certificate.
+/// Passwords stay, because the members' data has them. They are of no use without a certificate, and
+/// permit no write with that of a viewer or a helpdesk operator.
 pub fn renew_etcd_credentials(directory: &Path, operator: &EtcdConfig) -> anyhow::Result<()> {
     ensure!(!operator.is_external(), "the credentials of an external etcd are not nestgate's");
     // The operator's endpoints can be in any order, and need not be the members' own addresses.
@@ -78,23 +82,30 @@ pub fn renew_etcd_credentials(directory: &Path, operator: &EtcdConfig) -> anyhow
     let member_count = members.len().max(operator.endpoints.len());
     let addresses = (0..member_count).map(find_address).collect::<anyhow::Result<Vec<_>>>()?;
     write_directories(directory, &addresses, generate_seed(), Login::load(operator)?)?;
-    // Viewers and helpdesk operators have the gateways' certificate, and keep their own logins.
-    let gateway = build_client_config(&directory.join(GATEWAY_NAME), [].iter());
-    copy_certificates(&gateway, &directory.join("reader")).map(drop)
+    // Viewers and helpdesk operators keep their own logins.
+    let administrator = build_client_config(&directory.join("client"), [].iter());
+    copy_certificates(&build_reader_config(&administrator), &directory.join("reader")).map(drop)
 }
 
-/// Copies the certificates and the key of `source`, but not its login, into `directory`.
+/// Copies the certificates and the keys of `source`, but not its login, into `directory`.
 pub(super) fn copy_certificates(
     source: &EtcdConfig,
     directory: &Path,
 ) -> anyhow::Result<EtcdConfig> {
     create_directory(directory)?;
     let copy = build_client_config(directory, [].iter());
-    for (from, to) in [
-        (&source.ca_file, &copy.ca_file),
-        (&source.certificate_file, &copy.certificate_file),
-        (&source.key_file, &copy.key_file),
-    ] {
+    let [source_reader, copied_reader] = [source, &copy].map(build_reader_config);
+    let mut files = vec![(&source.ca_file, &copy.ca_file)];
+    let has_reader = source_reader != *source && source_reader.key_file.exists();
+    for (from, to) in
+        [(source, &copy)].into_iter().chain(has_reader.then_some((&source_reader, &copied_reader)))
+    {
+        files.extend([
+            (&from.certificate_file, &to.certificate_file),
+            (&from.key_file, &to.key_file),
+        ]);
+    }
+    for (from, to) in files {
         fs::copy(from, to).with_context(|| format!("cannot copy {}", from.display()))?;
     }
     Ok(copy)
@@ -130,6 +141,8 @@ fn write_directories(
         login.save(&paths.get_login_file())
     };
     write_client("client", None, &login)?;
+    let administrator = build_client_config(&directory.join("client"), [].iter());
+    client_authority.write_credentials(&build_reader_config(&administrator), READER_NAME, None)?;
     write_client(GATEWAY_NAME, None, &login.derive_gateway_login())?;
     let mut members = Vec::new();
     for (index, address) in addresses.iter().enumerate() {
@@ -324,6 +337,16 @@ pub(super) fn build_client_config<'a>(
         ca_file: directory.join("etcd-ca.pem"),
         certificate_file: directory.join("etcd.pem"),
         key_file: directory.join("etcd.key"),
+    }
+}
+
+/// The certificate for viewers and helpdesk operators, which `administrator` keeps beside its own. The
+/// credentials of release 0.2.1 lack it until their renewal.
+pub(super) fn build_reader_config(administrator: &EtcdConfig) -> EtcdConfig {
+    EtcdConfig {
+        certificate_file: administrator.key_file.with_file_name("reader.pem"),
+        key_file: administrator.key_file.with_file_name("reader.key"),
+        ..administrator.clone()
     }
 }
 

@@ -23,6 +23,7 @@ const SEALING_PATTERN: &str = "Noise_N_25519_AESGCM_SHA256";
 const SEALING_LABEL: &[u8] = b"nestgate sealed policy key v1";
 /// Above the length of a sealed key.
 const SEALING_BUFFER_BYTES: usize = 128;
+pub(super) const RENEWAL_ACTION: &str = "renew-credentials";
 const ROTATION_DESCRIPTION: &str = "rotated the key";
 const OPERATORS_DESCRIPTION: &str = "changed the operators";
 
@@ -119,7 +120,7 @@ impl Store {
 
     /// Records that the administrator has written new credentials for etcd.
     pub fn record_renewal(&self, key: &SigningKey) -> anyhow::Result<()> {
-        self.amend_inventory(key, Amendment::Event("renew-credentials", &describe_renewal()))
+        self.amend_inventory(key, Amendment::Event(RENEWAL_ACTION, &describe_renewal()))
     }
 
     pub(super) fn select_operators(

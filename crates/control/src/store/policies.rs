@@ -267,7 +267,8 @@ impl Store {
             let draft = sign_text(version, None);
             let states =
                 (previous.as_ref().map(StateId::from_policy), StateId::from_policy(&draft));
-            let changes = Vec::from_iter(describe_push(previous.as_ref(), &draft));
+            let inventory = verified.build_inventory();
+            let changes = Vec::from_iter(describe_push(previous.as_ref(), &draft, &inventory));
             let parents = self.list_audit_parents(&verified, previous.as_ref())?;
             let action = if options.is_rollback { "rollback" } else { "push" };
             let transition = Transition::new(action, parents, states, &changes)?;

@@ -38,13 +38,11 @@ const RECEIPT_LABEL: &[u8] = b"nestgate capture receipt v1";
 /// What a helpdesk operator asks for.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
-    Tokens(Vec<TokenGrant>),
+    /// Requests apply in the order of `index`, which exceeds that of every request that the hub has.
+    /// The operator's clock cannot order them: a backdated one would take an earlier one's token.
+    Tokens { index: u64, grants: Vec<TokenGrant> },
     /// `command` is the JSON text that the shop gets, in the exchange with `handshake_hash`.
-    Capture {
-        shop: String,
-        command: String,
-        handshake_hash: Vec<u8>,
-    },
+    Capture { shop: String, command: String, handshake_hash: Vec<u8> },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,7 +86,7 @@ impl Store {
     ) -> anyhow::Result<T> {
         self.check_request_support()?;
         let mut output = None;
-        self.submit_request(key, submit, |previous| {
+        self.submit_request(key, submit, |previous, index| {
             let mut inventory = previous.clone();
             output = Some(issue_tokens(&mut inventory)?);
             let pairs = previous.shops.iter().zip(inventory.shops);
@@ -96,7 +94,7 @@ impl Store {
                 pairs.filter(|(old, new)| old.token != new.token).filter_map(|(old, new)| {
                     Some(TokenGrant { shop: new.name, previous: old.token, token: new.token? })
                 });
-            Ok(Request::Tokens(grants.collect()))
+            Ok(Request::Tokens { index, grants: grants.collect() })
         })?;
         Ok(output.expect("a request calls `issue_tokens`"))
     }
@@ -109,7 +107,7 @@ impl Store {
         shop: &str,
         (handshake_hash, command): (&[u8], &str),
     ) -> anyhow::Result<Option<Signature>> {
-        self.submit_request(key, submit, |_| {
+        self.submit_request(key, submit, |_, _| {
             let (shop, command) = (shop.to_owned(), command.to_owned());
             Ok(Request::Capture { shop, command, handshake_hash: handshake_hash.to_vec() })
         })
@@ -119,20 +117,21 @@ impl Store {
         &self,
         key: &SigningKey,
         submit: SubmitRequest<'_>,
-        mut build_request: impl FnMut(&Inventory) -> anyhow::Result<Request>,
+        mut build_request: impl FnMut(&Inventory, u64) -> anyhow::Result<Request>,
     ) -> anyhow::Result<Option<Signature>> {
         retry_swap(super::INVENTORY_KEY, || {
             let verified = self.read_inventory_state()?.verified;
             let actor =
                 Actor::identify(key, OperatorRole::Helpdesk, &verified, &verified.operators)?;
             let inventory = verified.build_inventory();
-            let request = build_request(&inventory)?;
+            let request =
+                build_request(&inventory, get_last_index(&verified.requests).saturating_add(1))?;
             check_request(&request, &inventory)?;
             let content = Content::Request { base: verified.get_newest().get_sequence(), request };
-            Ok(match submit(&SignedRecord::sign(&actor.name, key, content)?.bytes)? {
-                RequestOutcome::Recorded(receipt) => Some(receipt),
-                RequestOutcome::Outdated => None,
-            })
+            let signed = SignedRecord::sign(&actor.name, key, content)?;
+            let RequestOutcome::Recorded(receipt) = submit(&signed.bytes)? else { return Ok(None) };
+            self.save_record_copy(&signed);
+            Ok(Some(receipt))
         })
     }
 
@@ -155,6 +154,9 @@ impl Store {
         }
         if !verified.requests.iter().any(|it| it.key == signed.key) {
             check_limits(&signed, &verified.requests)?;
+            if get_index(&signed).is_some_and(|index| index <= get_last_index(&verified.requests)) {
+                return Ok(RequestOutcome::Outdated);
+            }
             check_request(request, &verified.build_inventory())?;
         }
         self.backend.write(&signed.key, &signed.bytes)?;
@@ -170,7 +172,7 @@ impl Store {
         }
         let inventory = verified.build_inventory();
         match request {
-            Request::Tokens(grants) => {
+            Request::Tokens { grants, .. } => {
                 let keys: HashSet<_> =
                     inventory.iter_unused_tokens().map(|it| it.public_key).collect();
                 let is_valid = grants.iter().all(|it| keys.contains(&it.token.public_key));
@@ -213,7 +215,7 @@ impl Store {
         }
         let added = stored.into_iter().filter_map(|bytes| SignedRecord::verify(bytes).ok());
         let mut added = Vec::from_iter(added.map(Arc::new));
-        added.sort_by(|a, b| (a.record.time_ms, &a.key).cmp(&(b.record.time_ms, &b.key)));
+        added.sort_by(|a, b| (get_index(a), &a.key).cmp(&(get_index(b), &b.key)));
         Ok([known, &added].concat())
     }
 }
@@ -261,8 +263,20 @@ pub(super) fn iter_requested_tokens(
 
 fn list_grants(signed: &SignedRecord) -> &[TokenGrant] {
     match &signed.record.content {
-        Content::Request { request: Request::Tokens(grants), .. } => grants,
+        Content::Request { request: Request::Tokens { grants, .. }, .. } => grants,
         _ => &[],
+    }
+}
+
+/// The highest index of the requests for tokens in `requests`, or 0.
+pub(super) fn get_last_index(requests: &[Arc<SignedRecord>]) -> u64 {
+    requests.iter().filter_map(|it| get_index(it)).max().unwrap_or(0)
+}
+
+fn get_index(signed: &SignedRecord) -> Option<u64> {
+    match signed.record.content {
+        Content::Request { request: Request::Tokens { index, .. }, .. } => Some(index),
+        _ => None,
     }
 }
 
@@ -307,7 +321,7 @@ fn check_request(request: &Request, inventory: &Inventory) -> anyhow::Result<()>
     let find_index = |name| lookup(name).with_context(|| format!("no shop is named {name:?}"));
     let grants = match request {
         Request::Capture { shop, .. } => return find_index(shop).map(drop),
-        Request::Tokens(grants) => grants,
+        Request::Tokens { grants, .. } => grants,
     };
     grants.iter().try_for_each(|TokenGrant { shop, previous, token }| {
         let index = find_index(shop)?;

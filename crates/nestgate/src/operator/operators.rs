@@ -169,7 +169,10 @@ fn remove_operator(operator: &Operator, name: &str, output_directory: &Path) -> 
     operator.read_policy()?;
     let mut entries = store.read_operators()?.0;
     entries.retain(|entry| is_same_name(&entry.name, name));
-    let was_administrator = entries.iter().any(|it| it.role == Some(OperatorRole::Administrator));
+    // This also copies the operator's records, which nobody else might have after a restore.
+    let trail = store.read_audit_trail(&[]).inspect_err(|error| eprintln!("warning: {error:#}"));
+    let was_administrator = entries.iter().any(|it| it.role == Some(OperatorRole::Administrator))
+        || trail.is_ok_and(|it| it.has_removal_without_renewal(name));
     let needs_renewal = was_administrator && config.store.has_own_credentials()?;
     let path = output_directory.display();
     ensure!(
@@ -184,11 +187,8 @@ fn remove_operator(operator: &Operator, name: &str, output_directory: &Path) -> 
             .try_for_each(|entry| config.store.revoke_access(&entry.key))
             .map(|()| version)
     };
-    let version = finish_removal().with_context(|| {
-        let renewal =
-            if needs_renewal { ", and then run `nestgate store renew-credentials`" } else { "" };
-        format!("the operator is removed, but shops do not know yet; repeat the command{renewal}")
-    })?;
+    let version = finish_removal()
+        .context("the operator is removed, but shops do not know yet; repeat the command")?;
     print_line(format_args!("pushed version {version}; removed {name}"))?;
     if was_administrator {
         print_line(format_args!("the policy key is now {}", operator.read_current_key()?))?;

@@ -61,6 +61,25 @@ fn trail_has_each_change_with_its_values() {
 }
 
 #[test]
+fn trail_names_the_canaries() {
+    let fixture = Fixture::new("--shops 3");
+    fixture.append_to_file("policy.toml", "# candidate\n");
+    fixture.run_command("policy push policy.toml --shop shop-1 --shop shop-3 --hold");
+    fixture.run_command("policy promote");
+    fixture.assert_output("audit", 0, "canaries: - -> shop-1, shop-3\n");
+    fixture.assert_output("audit", 0, "canaries: shop-1, shop-3 -> -\n");
+}
+
+#[test]
+fn records_of_a_removed_administrator_can_be_repaired() {
+    let fixture = Fixture::new("");
+    fixture.add_operator("lee", "administrator");
+    fixture.assert_output_as("lee", "operators remove admin", 0, "removed admin");
+    fs::remove_dir_all(fixture.get_path("store/audit")).unwrap();
+    fixture.assert_output_as("lee", "audit --repair", 0, "  admin  add-operator");
+}
+
+#[test]
 fn each_changed_or_deleted_record_is_detected_and_repaired() {
     let fixture = Fixture::new("");
     fixture.add_operator("val", "viewer");

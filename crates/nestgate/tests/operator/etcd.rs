@@ -6,8 +6,8 @@ use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::process::Command;
 use std::time::Duration;
 
-use nestgate_control::config::{ConfigFile, ConnectorConfig};
-use nestgate_control::store::{EtcdMember, StartOptions, load_stored_inventory};
+use nestgate_control::config::{ConfigFile, ConnectorConfig, OperatorConfig, read_key_file};
+use nestgate_control::store::{EtcdMember, StartOptions, Store, load_stored_inventory};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -561,8 +561,12 @@ fn credentials_of_a_helpdesk_only_read_and_a_removal_ends_each_role() {
     fixture.assert_output_as("lee", "operators remove admin", 0, "Wrote renewed");
     assert!(!fixture.get_path("renewed/reader/etcd.login").exists());
     for step in ["trust", "switch", "finish"] {
-        for paths in ["member-1 etcd/member-1", "client lee/etcd/client", "reader val/etcd/client"]
-        {
+        for paths in [
+            "member-1 etcd/member-1",
+            "client lee/etcd/client",
+            "gateway lee/etcd/gateway",
+            "reader val/etcd/client",
+        ] {
             fixture.run_command(&format!("store install-credentials {step} renewed/{paths}"));
         }
     }
@@ -575,4 +579,31 @@ fn credentials_of_a_helpdesk_only_read_and_a_removal_ends_each_role() {
     fixture.assert_output_as("lee", "policy push policy.toml", 0, "pushed version");
     fixture.assert_output_as("val", "audit", 0, "  lee  remove-operator");
     fixture.assert_output_as("val", "audit", 0, "  lee  renew-credentials");
+
+    // The removed administrator becomes a viewer, and still has the password.
+    let key = fixture.run_command("operators create-key");
+    let command = format!("operators add admin-2 --role viewer --key {key} --output admin-2");
+    fixture.assert_output_as("lee", &command, 0, "has the role viewer");
+    let administrator = OperatorConfig::load(&fixture.get_path("lee/operator.toml")).unwrap();
+    let key = read_key_file(&administrator.signing_key_file).unwrap();
+    for name in ["val", "admin-2"] {
+        let login = fixture.get_path(name).join("etcd/client/etcd.login");
+        fs::copy(fixture.get_path("etcd/client/etcd.login"), login).unwrap();
+        let config = OperatorConfig::load(&fixture.get_path(name).join("operator.toml")).unwrap();
+        let store = Store::open_as_operator(&config).unwrap();
+        store.read_policy().unwrap();
+        let error = format!("{:#}", store.record_renewal(&key).unwrap_err());
+        assert!(error.contains("may only read keys"), "{error}");
+    }
+}
+
+#[test]
+fn repeated_removal_of_an_administrator_renews_the_credentials_once() {
+    let (fixture, _members) = start_cluster(1);
+    fixture.add_operator("lee", "administrator");
+    // The first command ends after its commit.
+    let key = read_key_file(&fixture.get_path("policy.key")).unwrap();
+    fixture.open_store().remove_operator(&key, "lee").unwrap();
+    fixture.assert_output("operators remove lee", 0, "Wrote renewed");
+    assert!(!fixture.run_command("operators remove lee").contains("Wrote"));
 }

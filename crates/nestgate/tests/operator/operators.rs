@@ -54,6 +54,7 @@ pub(crate) fn assert_helpdesk_enrolls_a_shop(cluster: &Cluster) {
     fixture.run_command("policy status --wait 60s");
     fixture.add_operator("kim", "helpdesk");
     fixture.assert_output_as("kim", "shops token --all-pending", 0, "\nsouth,ngtoken");
+    assert_eq!(fs::read_dir(fixture.get_path("kim/audit-copy/requests")).unwrap().count(), 1);
     fixture
         .write_file("token", fixture.run_command("shops token north --config kim/operator.toml"));
     fixture.run_command(&format!("enroll shop-1 --token-file token {}", cluster.forward_option));
@@ -130,8 +131,12 @@ fn push_has_the_name_of_its_key() {
     for config in ["operator.toml", "Åsa/operator.toml"] {
         let mut command =
             fixture.build_command(&format!("policy push policy.toml --config {config}"));
-        assert!(command.env("NESTGATE_OPERATOR", "kim").status().unwrap().success());
+        command.envs([("NESTGATE_OPERATOR", "kim"), ("SUDO_USER", "kim")]);
+        assert!(command.status().unwrap().success());
     }
+    let table = fixture.run_command("policy history");
+    let names = Vec::from_iter(table.lines().filter_map(|row| row.split_whitespace().nth(2)));
+    assert_eq!(names[..3], ["BY", "Åsa", "admin"]);
     let history: serde_json::Value =
         serde_json::from_str(&fixture.run_command("policy history --json")).unwrap();
     for (index, name) in ["Åsa", "admin"].into_iter().enumerate() {

@@ -114,15 +114,21 @@ pub(in crate::store) fn describe_operator_changes(
     changes
 }
 
-/// The versions, and each run of lines that differs in the text or in the canaries' text.
+/// The versions, the canaries in `inventory`, and each run of lines that differs in the text or in theirs.
 pub(in crate::store) fn describe_push(
     before: Option<&SignedPolicy>,
     after: &SignedPolicy,
+    inventory: &Inventory,
 ) -> Option<Change> {
     let policies = [before, Some(after)];
     let mut fields = policies.map(|policy| {
         let version = policy.map(|it| it.version().to_string()).unwrap_or_default();
-        build_fields([("version", version)])
+        let stage = policy.and_then(|it| it.get_metadata()?.stage.as_ref());
+        let canaries = inventory.shops.iter().filter(|shop| {
+            stage.zip(shop.get_key()).is_some_and(|(it, key)| it.canaries.contains(key.derive_id()))
+        });
+        let canaries = Vec::from_iter(canaries.map(|shop| shop.name.as_str())).join(", ");
+        build_fields([("version", version), ("canaries", canaries)])
     });
     let metadata = after.get_metadata();
     let descriptions = ["", metadata.map_or("", |it| &it.description)];
@@ -163,7 +169,7 @@ pub(super) fn describe_request(request: &Request) -> (&'static str, Vec<Change>)
         Request::Capture { shop, command, .. } => {
             ("capture", vec![describe_capture(shop, command)])
         }
-        Request::Tokens(grants) => {
+        Request::Tokens { grants, .. } => {
             let changes = grants.iter().filter_map(|grant| {
                 let tokens = [grant.previous, Some(grant.token)];
                 let fields = tokens.map(|it| build_fields([("token", describe_token(it))]));

@@ -5,7 +5,9 @@ use std::mem::discriminant;
 use std::time::Duration;
 
 use anyhow::Context;
-use nestgate_policy::{FIRST_ADMINISTRATOR, OperatorRole, Operators, SignedPolicy, SigningKey};
+use nestgate_policy::{
+    FIRST_ADMINISTRATOR, OperatorRole, Operators, SignedPolicy, SigningKey, is_same_name,
+};
 use serde::Serialize;
 
 use super::changes::{KEY_FIELD, OPERATOR_KIND, describe_request, format_time};
@@ -16,6 +18,7 @@ use super::{
 use crate::config::GatewayConfig;
 use crate::store::backend::Backend;
 use crate::store::inventory_copy::load_inventory_copy;
+use crate::store::operators::RENEWAL_ACTION;
 use crate::store::requests::REQUEST_PREFIX;
 use crate::store::verified_inventory::VerifiedInventory;
 use crate::store::{INVENTORY_COPY_NAME, Store, get_unix_time, load_stored_policy};
@@ -188,6 +191,16 @@ impl KnownKeys {
 }
 
 impl AuditTrail {
+    /// Whether the administrator `name` was removed after the last renewal of the store's credentials.
+    pub fn has_removal_without_renewal(&self, name: &str) -> bool {
+        let records = self.records.iter().rev().take_while(|it| it.action != RENEWAL_ACTION);
+        let changes = records.flat_map(|it| &it.changes);
+        let role = Some(OperatorRole::Administrator.to_string());
+        changes
+            .filter(|it| it.kind == OPERATOR_KIND && is_same_name(&it.name, name))
+            .any(|change| change.fields.iter().any(|it| it.before == role))
+    }
+
     fn add_problem(&mut self, time_ms: u64, message: String) {
         self.problems.push(AuditProblem { time_ms, message });
     }

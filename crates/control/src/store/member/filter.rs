@@ -28,7 +28,7 @@ use rustls::{RootCertStore, ServerConfig, ServerConnection};
 use socket2::{SockRef, TcpKeepalive};
 
 use self::request::{Refusal, RequestReader};
-use super::{GATEWAY_NAME, MEMBER_NAME_PREFIX};
+use super::{GATEWAY_NAME, MEMBER_NAME_PREFIX, READER_NAME};
 use crate::config::EtcdConfig;
 use crate::deadline_stream::DeadlineStream;
 use crate::tcp_fallback::create_provider;
@@ -155,7 +155,7 @@ impl RequestFilter {
         if !is_member && !self.admits_clients.load(Ordering::Relaxed) {
             Access::Refused
         } else if subject.ends_with(GATEWAY_NAME.as_bytes()) {
-            Access::Filtered(RequestReader::default())
+            Access::Filtered(RequestReader::new(subject.ends_with(READER_NAME.as_bytes())))
         } else {
             Access::Unrestricted
         }

@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 
-use super::{build_client_config, build_peer_config};
+use super::{build_client_config, build_peer_config, build_reader_config};
 use crate::config::{EtcdConfig, read_text_file};
 use crate::durable_file::replace_file_with_mode;
 use crate::store::etcd::Login;
@@ -77,6 +77,10 @@ fn perform_step(
         }
         RenewalStep::Switch => {
             ensure!(is_trusted, "the step `trust` must come first, on every host");
+            let [new_reader, reader] = [new, installed].map(build_reader_config);
+            if new_reader.key_file.exists() {
+                copy_identity(&new_reader, &reader, key_metadata)?;
+            }
             copy_identity(new, installed, key_metadata)?;
             if !new.get_login_file().exists() {
                 return Ok(());

@@ -9,7 +9,7 @@ use crate::deployment::Deployment;
 use crate::enrollment::issue_token;
 use crate::store::audit::{Content, SignedRecord, StateId, Transition};
 use crate::store::chain::Attribution;
-use crate::store::requests::{Request, TokenGrant};
+use crate::store::requests::{Request, TokenGrant, get_last_index};
 
 /// A deployment with the shops `pending`, `enrolled` and `revoked`, and the operators `admin`, `viewer`
 /// and `helpdesk`.
@@ -69,7 +69,8 @@ impl Fixture {
         let previous = inventory.shops[inventory.find_index(shop).unwrap()].token;
         let public_key = create_key(token_name).derive_verifying_key().to_bytes();
         let token = EnrollmentToken { public_key, expires_at: u64::MAX, is_used: false };
-        let request = Request::Tokens(vec![TokenGrant { shop: shop.to_owned(), previous, token }]);
+        let grants = vec![TokenGrant { shop: shop.to_owned(), previous, token }];
+        let request = Request::Tokens { index: get_last_index(&verified.requests) + 1, grants };
         let content = Content::Request { base: verified.get_newest().get_sequence(), request };
         SignedRecord::sign(name, &create_key(key_name), content).unwrap()
     }
@@ -155,6 +156,60 @@ fn second_token_replaces_the_first_but_no_device() {
         fixture.administrator.remove_operator(&fixture.administrator_key, "helpdesk").unwrap();
     }
     assert_eq!(fixture.list_problems(), "");
+}
+
+#[test]
+fn backdated_request_changes_no_token_of_an_earlier_one() {
+    // The second shop would get the first one's device, and leave that shop pending.
+    for (shop, token_name) in [("pending", "second"), ("other", "first")] {
+        let fixture = Fixture::new();
+        let add_shop = |inventory: &mut Inventory| {
+            let (name, prefixes) = ("other".to_owned(), vec!["10.0.9.0/24".parse()?]);
+            inventory.shops.push(InventoryShop { name, prefixes, ..inventory.shops[0].clone() });
+            Ok(())
+        };
+        fixture.administrator.update_inventory(&fixture.administrator_key, add_shop).unwrap();
+        let first = fixture.sign_grant(["helpdesk"; 2], "pending", "first");
+        fixture.submit_request(&first).unwrap();
+        if shop == "other" {
+            fixture.enroll_device("first", create_device_key(1)).unwrap();
+        }
+        for index_decrease in [2, 1, 0] {
+            let mut record = fixture.sign_grant(["helpdesk"; 2], shop, token_name).record;
+            record.time_ms -= 60_000;
+            if let Content::Request { request: Request::Tokens { index, .. }, .. } =
+                &mut record.content
+            {
+                *index -= index_decrease;
+            }
+            let signed = SignedRecord::sign_record(record, &create_key("helpdesk")).unwrap();
+            fixture.submit_request(&signed).unwrap();
+            let is_stored = fixture.administrator.backend.read(&signed.key).unwrap().is_some();
+            assert_eq!(is_stored, index_decrease == 0);
+        }
+        let expected = fixture.administrator.read_inventory().unwrap();
+        let token = expected.shops[0].token.unwrap().public_key;
+        assert_eq!(token, create_key(token_name).derive_verifying_key().to_bytes());
+        assert_eq!(fixture.open_gateway("connector").read_inventory().unwrap(), expected);
+    }
+}
+
+#[test]
+fn failed_commit_keeps_the_record_of_an_equal_concurrent_one() {
+    let sign_record = || {
+        let transition = Transition::new("push", vec![], (None, StateId::Policy(9, [0; 32])), &[]);
+        SignedRecord::sign("admin", &create_key("admin"), Content::Commit(transition.unwrap()))
+            .unwrap()
+    };
+    let pairs = std::iter::repeat_with(|| [sign_record(), sign_record()]);
+    let is_simultaneous =
+        |pair: &[SignedRecord; 2]| pair[0].record.time_ms == pair[1].record.time_ms;
+    let [winner, loser] = pairs.take(10_000).find(is_simultaneous).unwrap();
+    let directory = TempDir::new().unwrap();
+    let store = open_store(&directory, "operator");
+    store.commit_with_record(&winner, || Ok(true)).unwrap();
+    store.commit_with_record(&loser, || Ok(false)).unwrap();
+    assert!(store.backend.read(&winner.key).unwrap().is_some());
 }
 
 #[test]

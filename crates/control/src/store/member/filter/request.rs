@@ -1,4 +1,4 @@
-//! The requests that a hub or a connector may send to etcd.
+//! The requests that a hub, a connector, a viewer or a helpdesk operator may send to etcd.
 //!
 //! Each gets a new HTTP header, so that etcd cannot see other boundaries between them than this parser.
 
@@ -13,15 +13,9 @@ const MAX_HEADER_COUNT: usize = 32;
 /// Above the base64 form of the largest request that etcd accepts.
 const MAX_BODY_BYTES: usize = MAX_REQUEST_BYTES / 2 * 3;
 const TRANSACTION_PATH: &str = "/v3/kv/txn";
-/// All methods that the gateways of any release call.
-const PATHS: [&str; 6] = [
-    "/v3/auth/authenticate",
-    "/v3/kv/deleterange",
-    "/v3/kv/put",
-    "/v3/kv/range",
-    "/v3/watch",
-    TRANSACTION_PATH,
-];
+/// With [`WRITE_PATHS`], all methods that the gateways of any release call.
+const READ_PATHS: [&str; 3] = ["/v3/auth/authenticate", "/v3/kv/range", "/v3/watch"];
+const WRITE_PATHS: [&str; 3] = ["/v3/kv/deleterange", "/v3/kv/put", TRANSACTION_PATH];
 
 /// A transaction with no other inside it. Any other spelling of a field, and a repeated one, is an error.
 #[derive(Default, Deserialize)]
@@ -60,18 +54,23 @@ impl Refusal {
 }
 
 /// Splits the bytes of one connection into requests.
-#[derive(Default)]
 pub(super) struct RequestReader {
+    /// Whether to refuse every write. The client may be a former administrator, who knows all passwords.
+    is_read_only: bool,
     /// The start of an incomplete request.
     input: Vec<u8>,
 }
 
 impl RequestReader {
+    pub(super) fn new(is_read_only: bool) -> Self {
+        Self { is_read_only, input: Vec::new() }
+    }
+
     /// Returns the requests that `bytes` completes. After a refusal, the connection must end.
     pub(super) fn take_input(&mut self, bytes: &[u8]) -> Result<Vec<u8>, Refusal> {
         self.input.extend_from_slice(bytes);
         let mut output = Vec::new();
-        while let Some(length) = copy_request(&self.input, &mut output)? {
+        while let Some(length) = copy_request(&self.input, self.is_read_only, &mut output)? {
             self.input = self.input.split_off(length);
         }
         Ok(output)
@@ -79,7 +78,11 @@ impl RequestReader {
 }
 
 /// Appends the first request of `input` to `output`, and returns its length; `None` if it is incomplete.
-fn copy_request(input: &[u8], output: &mut Vec<u8>) -> Result<Option<usize>, Refusal> {
+fn copy_request(
+    input: &[u8],
+    is_read_only: bool,
+    output: &mut Vec<u8>,
+) -> Result<Option<usize>, Refusal> {
     let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
     let mut request = httparse::Request::new(&mut headers);
     let body_start = match request.parse(&input[..input.len().min(MAX_HEADER_BYTES)]) {
@@ -87,8 +90,14 @@ fn copy_request(input: &[u8], output: &mut Vec<u8>) -> Result<Option<usize>, Ref
         Ok(httparse::Status::Partial) if input.len() < MAX_HEADER_BYTES => return Ok(None),
         _ => return Err(Refusal("a gateway must use HTTP/1.1, with at most 8 KiB of headers")),
     };
-    let path = request.path.filter(|path| request.method == Some("POST") && PATHS.contains(path));
-    let path = path.ok_or(Refusal("a gateway may not call this method"))?;
+    let path = request.path.filter(|path| {
+        request.method == Some("POST")
+            && (READ_PATHS.contains(path) || !is_read_only && WRITE_PATHS.contains(path))
+    });
+    let path = path.ok_or(Refusal(match is_read_only {
+        true => "a viewer or a helpdesk operator may only read keys",
+        false => "a gateway may not call this method",
+    }))?;
     let find_header = |name: &str| {
         let header = request.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
         str::from_utf8(header?.value).ok()
@@ -118,7 +127,7 @@ mod tests {
     }
 
     fn filter_text(text: &str) -> Result<String, Refusal> {
-        let mut reader = RequestReader::default();
+        let mut reader = RequestReader::new(false);
         let outputs = text.as_bytes().chunks(7).map(|chunk| reader.take_input(chunk));
         Ok(String::from_utf8(outputs.collect::<Result<Vec<_>, _>>()?.concat()).unwrap())
     }
