@@ -131,3 +131,7 @@ shop had left. A test of a session reproduces that state. That those two shops w
 Wrong guesses first: quinn leaks stream credit under loss (300 random runs showed no leak); direct packets lose their numbering; a report outgrows its packet.
 
 A simulated connector at a tenth of a core's speed, with 500 calls and repeated pauses, did not run again for 10 s after the calls had ended. Its input from applications may be unbounded. That is not traced.
+
+### With fewer lookups, and an allowance for pauses, `ab87bfee`
+
+**Question, written before the run:** were the lookups the cause of the collapse, and do the changes of [fleet-tail.md](fleet-tail.md) hold on real hosts?
