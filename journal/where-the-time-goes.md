@@ -135,3 +135,6 @@ A simulated connector at a tenth of a core's speed, with 500 calls and repeated 
 ### With fewer lookups, and an allowance for pauses, `ab87bfee`
 
 **Question, written before the run:** were the lookups the cause of the collapse, and do the changes of [fleet-tail.md](fleet-tail.md) hold on real hosts?
+
+The collapse recurred. **Question:** what do the connectors compute then? A profile needs a pool of 60 with all calls and flows, but not their bytes,
+so 20 machines run three connectors each.
