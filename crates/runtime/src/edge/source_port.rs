@@ -42,6 +42,8 @@ pub(super) struct SourcePorts {
     used_ports: Option<RangeInclusive<u16>>,
     /// Covers those that have been open at some time since the latest search.
     recent_ports: RangeInclusive<u16>,
+    /// No search precedes the first policy. It would claim all ports for two intervals, and each
+    /// connection of the pool would then wait for this connector's answer.
     scan_at: Timestamp,
     /// Replies to a port of `routed_tcp_ports` would be routed, and never reach the socket.
     excluded_ports: Vec<PortRange>,
@@ -64,7 +66,7 @@ impl SourcePorts {
             device_ports: 1..=u16::MAX,
             used_ports: None,
             recent_ports: 1..=u16::MAX,
-            scan_at: Timestamp::ZERO,
+            scan_at: Timestamp::MAX,
             excluded_ports,
             window_starts,
             reusable_ports,
@@ -241,6 +243,7 @@ mod tests {
             let now = Timestamp::ZERO + Duration::from_secs(seconds);
             ports.update_used_ports(now, || open_ports.to_vec())
         };
+        assert_eq!(update(&mut ports, 0, &[1500]), 1..=u16::MAX, "before the first policy");
         ports.set_device_ports(2000..=3000);
         assert_eq!(update(&mut ports, 0, &[1500]), 1500..=3000, "an inherited connection");
         ports.set_device_ports(4000..=5000);
