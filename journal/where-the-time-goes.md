@@ -138,3 +138,5 @@ A simulated connector at a tenth of a core's speed, with 500 calls and repeated 
 
 The collapse recurred. **Question:** what do the connectors compute then? A profile needs a pool of 60 with all calls and flows, but not their bytes,
 so 20 machines run three connectors each.
+
+**Question:** does the fleet start once no connector claims all ports, and what limits it then?
