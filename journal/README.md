@@ -78,6 +78,7 @@ Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, 
 | [kernel-tables](kernel-tables.md) | each device's share of the connection tracking and neighbor tables | |
 | [user-namespaces](user-namespaces.md) | large nftables transactions, and telling damage from other programs' updates | |
 | [configured-prefixes](configured-prefixes.md) | what `prefixes` cover, and what a host cannot know at boot | |
+| [huge-pages](huge-pages.md) | huge pages for the heap of a busy hub or connector, within a bound on memory | |
 | [socket-windows](socket-windows.md) | the windows of applications' sockets: distant servers, and the cost of a backlog | |
 | [nftables-cost](nftables-cost.md) | what the rules and a datagram's write cost a connector, and the shortcuts for established flows | |
 | [breakout](breakout.md) | guests' internet traffic beside a call | |

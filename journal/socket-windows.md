@@ -64,3 +64,29 @@ and the connector's kernel time over its AES-GCM time. A dash is a run whose dra
 | --- | --- | --- |
 | fleet, 170 shops | 68, 63, 81%; 5.8, 4.7, 5.0 | 87, 76, 79%; 5.3, 3.5, 4.5 |
 | downloads, 210 shops | 22, 26, 18%; 13.5, 13.8, 14.2 | 32, 26, -%; 8.3, 10.0, 8.2 |
+
+## What stands in the way
+
+**A connector in deep overload still delivers less than a full one.** Later builds delivered 32 to 43% of the downloads of 200 shops.
+
+- Calls take the same time at any load, and the reads with their windows' openings take about 2,600 µs per MB with cold caches.
+- With 1,300 backlogged streams, only a quarter got 256 KiB. The process held 300 kB of read-ahead for each, and so reached half of
+  the memory limit. The backlog also sent 520 MB over LTE and satellite, whose read-ahead is larger.
+- On loopback, the application's transmissions and timers run on the connector's core. With the application on another host they would not.
+  That was not measured.
+
+A connector's whole kernel time, in mc of the fleet's mix. The first column is one profile of 150 shops before these changes. The second
+is one of 150 shops with little backlog, after them, the [cheaper rules](nftables-cost.md) and fewer writes. nftables is part of each row.
+
+| work | before | after | what is left |
+| --- | --- | --- | --- |
+| TCP writes | 0.70 | 0.59 | two fifths are the application's ACK, which loopback runs in the call |
+| calls' datagrams to the application | 0.59 | 0.56 | 59 a second at 9 µs; a batch would weaken the check of the deadline |
+| TCP reads, and the senders' timers | 1.00 | 0.29 | the copy |
+| the leg's sockets | 0.42 | 0.50 | |
+| page faults and purges | 0.24 | 0.04 | |
+| epoll, `ioctl`, `setsockopt` and the rest | 0.20 | 0.35 | a cheaper worker batches less |
+| **all** | **3.16** | **2.33** | |
+
+In the mix of short connections, `setsockopt` takes 2.7% of a connector, against 8% for `connect`, 6% for `shutdown` and `close`, and
+10% for writes. So the twelve options of a connection were left alone.

@@ -2,15 +2,22 @@
 //! changes to that one (`journal/shop-memory.md`).
 #![expect(unsafe_code)]
 
+mod huge_pages;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU32, Ordering};
 
 use mimalloc::MiMalloc;
 
+pub(crate) use self::huge_pages::HugePages;
+
 /// The collections after which mimalloc frees the last empty page of a size class.
 const RETIRE_CYCLES: u32 = 32;
+/// A thread adds its allocations to [`ALLOCATED_LENGTH`] in steps of this many bytes.
+const COUNTING_STEP: usize = 256 << 10;
 
+static ALLOCATED_LENGTH: AtomicIsize = AtomicIsize::new(0);
 static USES_SYSTEM: AtomicBool = AtomicBool::new(false);
 /// Counts the calls of [`request_thread_collections`].
 static REQUEST_COUNT: AtomicU32 = AtomicU32::new(0);
@@ -18,6 +25,8 @@ static REQUEST_COUNT: AtomicU32 = AtomicU32::new(0);
 thread_local! {
     /// The value of [`REQUEST_COUNT`] at this thread's latest collection.
     static COLLECTED_COUNT: Cell<u32> = const { Cell::new(0) };
+    /// The bytes that this thread has not added to [`ALLOCATED_LENGTH`].
+    static UNCOUNTED_LENGTH: Cell<isize> = const { Cell::new(0) };
 }
 
 /// The global allocator of a program that runs gateways.
@@ -61,6 +70,21 @@ pub(crate) fn release_free_pages() {
     }
 }
 
+/// The bytes of all live blocks, or `None` if they are the C library's.
+pub(crate) fn get_allocated_length() -> Option<usize> {
+    (!is_system_selected()).then(|| ALLOCATED_LENGTH.load(Ordering::Relaxed).max(0) as usize)
+}
+
+fn add_allocated_length(change: isize) {
+    let length = UNCOUNTED_LENGTH.get().wrapping_add(change);
+    if length.unsigned_abs() < COUNTING_STEP {
+        UNCOUNTED_LENGTH.set(length);
+    } else {
+        UNCOUNTED_LENGTH.set(0);
+        ALLOCATED_LENGTH.fetch_add(length, Ordering::Relaxed);
+    }
+}
+
 fn is_system_selected() -> bool {
     USES_SYSTEM.load(Ordering::Relaxed)
 }
@@ -75,11 +99,13 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         collect_if_requested();
+        add_allocated_length(layout.size() as isize);
         unsafe { if is_system_selected() { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
     }
 
     #[inline(never)]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        add_allocated_length(layout.size() as isize);
         unsafe {
             if is_system_selected() {
                 System.alloc_zeroed(layout)
@@ -91,6 +117,7 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        add_allocated_length(-(layout.size() as isize));
         unsafe {
             if is_system_block(block) {
                 System.dealloc(block, layout)
@@ -102,6 +129,7 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        add_allocated_length(size as isize - layout.size() as isize);
         unsafe {
             if is_system_block(block) {
                 System.realloc(block, layout, size)
