@@ -43,6 +43,6 @@ the suspect, and was not traced. A hub's gain was not measured.
 
 mimalloc does not know that a collapse has refilled a range that it had purged. Such pages stay resident until they are used and freed
 again, which the allowance bounds. With the threshold of 32 MiB, the connector of `record-16` kept 44 MB after its burst instead of 30,
-and 63 at first, which is near the case's limit. So the threshold is 48 MiB.
+and 63 at first, which is near the case's limit. So the threshold is 48 MiB. Three runs then kept 30, 30 and 45 MB, of peaks of 122, 122 and 146.
 
 A collapse copies 2 MiB on the memory thread. It makes at most 32 a second, 2 ms apart.

@@ -55,7 +55,8 @@ of less than the scale's unit per ACK. Such a sender first has to fill its strea
 
 ## Results
 
-`field-78` takes 1.00 s instead of six times the direct 0.88 s: a ratio of 1.14.
+`field-78` takes 1.00 to 1.04 s, which is 1.14 to 1.21 times the direct time instead of six (eight runs). With six cases at once on four cores,
+where the direct download took 1.6 to 5 s, two of five runs failed, so the case needs an idle machine.
 
 One connector in overload, on an idle machine that ran three labs at a time. Cells are the payload delivered in three runs,
 and the connector's kernel time over its AES-GCM time. A dash is a run whose drain did not end.
