@@ -107,8 +107,8 @@ fn every_pair_of_overlapping_faults_passes() {
 #[test]
 fn seeds_with_an_earlier_stall_pass() {
     for seed in [
-        1173, 1359, 2667, 8813, 10757, 14647, 14973, 17579, 17985, 18924, 19395, 23493, 28713,
-        28897, 34077,
+        1173, 1359, 2667, 5001, 8813, 10757, 14647, 14973, 17579, 17985, 18924, 19395, 23493,
+        28713, 28897, 34077,
     ] {
         run_fuzzer(Family::Overlap, seed..seed + 1);
     }

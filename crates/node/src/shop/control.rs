@@ -209,7 +209,8 @@ impl Shop {
             known.query_number == answer.query_number && !old.eq(new)
         });
         if answer.is_unverified {
-            link.needs_query = true;
+            // No comparison may be running that would ask a new hub again.
+            link.needs_query |= link.answered_at == Timestamp::ZERO;
         } else {
             link.answered_at = now;
         }
