@@ -82,6 +82,10 @@ With pauses of at most 25 ms for 3% of the time, voice is unchanged: 26.6 ms, an
 Tried without a gain, and not committed: a window that covers 50 or 120 ms more; no cut of the window for a late report; larger steps of `ProbeUp` beside a call; twice the
 time and size for a pause's backlog.
 
+The allowance had a side effect, which `record-21` showed in 2 of 11 runs. The path to a shop that runs every 0.6 s used to fail in each pause, which discarded its samples. Now it stayed up,
+the shop's correction of its arrival times hid the link's queue, and the rate grew until the buffer overflowed. A report that spans over 0.3 s of a pause is now no sample
+(`overload/throttled-shop`: a stall of 0.6 s instead of 1.8).
+
 **99% is missed** at 20%. A sender's window stops it during every pause of the shop, the link and the hub, and the shops there use over 80% of their fiber.
 At 8%, the simulation has 99.2, 96 and 89%.
 
@@ -100,10 +104,12 @@ connection cannot move. With payments on new connections and one of three cells 
 
 It recurred in one of three runs in namespaces. After a site's loss, shops dial all hubs. A distant one still took the dead connector for alive, and marked its answer as unverified.
 But a new tunnel counted the time of its dial as that of a verified answer, so the shop moved there until its home site changed.
+A new tunnel now asks again. A first version did so after every unverified answer, and failed seed 5001 of the fuzzer `overlap`, on a satellite link, with 3.2 s instead of 2.1.
 
 ## Open
 
 - A frozen site still costs new connections 2.2 s: the pool waits 1 s to tell it from a pause, the routes 0.5 s, and the SYN for its next retransmission. Leases replace that wait.
-- A pause during a shop's first measurement makes it start in the wrong site: up to 5 of 12 simulated shops, at 8%. It moves within a minute, but its first connections stay.
+- A shop with little traffic learns of its hub's pauses only when one hits a packet, so the first long one can move it to another site for up to a minute: up to 5 of 12
+  simulated shops at 8%. The first guess was an inflated first RTT sample, but 0.3 s more of samples changed nothing.
 - A hosted shop does not see the first 30 ms of its own pauses. So in the lab, the shops of a machine that begins to stall can still leave its hub, and then return.
 - A hub on a slow host can call a healthy connector slow, because its unused legs are rarely sampled and so look better.

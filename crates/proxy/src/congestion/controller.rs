@@ -16,6 +16,9 @@ use super::state::State;
 
 /// A smaller rise of the base RTT, in seconds, hides no queue that matters.
 const MIN_BASE_RTT_RISE: f32 = 0.001;
+/// A longer report after a pause is no sample. The receiver has removed the queue from it together
+/// with the pause, so the rate of a peer that rarely runs would grow beyond the link's.
+const MAX_PAUSED_INTERVAL: f32 = 0.3;
 
 /// A requested burst rate lasts as long as the datagrams of its burst.
 const BURST_HOLD: Duration = Duration::from_millis(150);
@@ -97,7 +100,9 @@ impl PathController {
         sent: SendSample,
         total_rate: f64,
     ) {
-        let has_sample = signal.sample_interval > 0.0 && self.signal.is_up() && signal.is_up();
+        let spans_pause = signal.follows_pause && signal.sample_interval > MAX_PAUSED_INTERVAL;
+        let has_sample =
+            signal.sample_interval > 0.0 && !spans_pause && self.signal.is_up() && signal.is_up();
         // On one path, the base RTT rises only with a sample.
         if !has_sample && signal.base_rtt > self.signal.base_rtt + MIN_BASE_RTT_RISE {
             self.hidden_queue.record_hub_change(now, &self.signal, &signal);
