@@ -267,13 +267,12 @@ impl LegLimiter {
         self.queue_filter.record_signal(signal);
         let PacketCounts { sent, lost } = signal.sample_packets;
         self.reported_count += u32::from(sent);
-        // A far worker with a backlog loses packets in its own socket.
-        if !self.has_peer_backlog {
+        // A policer has no queue. Such loss is that of the leg's buffer, or of the far worker's socket.
+        let peak_delay = f64::from(signal.peak_queue_delay - signal.jitter);
+        if !self.has_peer_backlog && peak_delay < TARGET_DELAY {
             self.policer.record_packets(signal.sample_packets);
         }
-        if self.policer.is_loss_congestion()
-            || f64::from(signal.peak_queue_delay - signal.jitter) > MIN_OVERFLOW_DELAY
-        {
+        if self.policer.is_loss_congestion() || peak_delay > MIN_OVERFLOW_DELAY {
             self.overflow_count += u32::from(lost);
         }
     }
@@ -800,8 +799,10 @@ mod tests {
     }
 
     #[test]
-    fn loss_at_a_far_worker_with_a_backlog_is_no_policer() {
-        for (peer_delay_micros, expected) in [(100_000, false), (0, true)] {
+    fn loss_beside_a_queue_is_no_policer() {
+        for (peer_delay_micros, peak_queue_delay, expected) in
+            [(100_000, 0.0, false), (0, 0.009, false), (0, 0.001, true)]
+        {
             let mut limiter = LegLimiter::default();
             let sample = WorkerSample {
                 interval: 0.02,
@@ -813,7 +814,11 @@ mod tests {
                 let now = Timestamp::ZERO + UPDATE_INTERVAL * index;
                 let sample_packets = PacketCounts { sent: 1000, lost: 100 };
                 limiter.set_peer_delay(now, peer_delay_micros);
-                limiter.record_signal(&PathSignal { sample_packets, ..PathSignal::default() });
+                limiter.record_signal(&PathSignal {
+                    sample_packets,
+                    peak_queue_delay,
+                    ..PathSignal::default()
+                });
                 limiter.policer.end_interval(sample.interval, CAPACITY);
                 limiter.end_interval(now, sample);
             }
