@@ -38,7 +38,8 @@ The emulator now records its own delays. The recording is the union of its threa
 
 The last row also had an artefact. Held packets arrived at one instant, so an urgent one that overtook the others made them count as lost, up to 90% of a report. The
 leg's limiter took that for a policer, and then raised its limits by only 30% a second. The full-size run logged 65 such policers, where no packet was lost between
-the machines. Their cause was not traced; most fell into the storm of lookups that filled the connectors' sockets. Loss at a worker with a backlog no longer counts.
+the machines. Their cause was not traced; most fell into the storm of lookups that filled the connectors' sockets. Loss beside a queue, of the leg or of the far worker, no longer
+counts. The same false verdict made `short-leg-buffer` vary from 2,510 to 3,540 kbit/s by seed; it now has 3,610 to 3,680 on five.
 
 ## Hub changes
 
@@ -106,10 +107,29 @@ It recurred in one of three runs in namespaces. After a site's loss, shops dial 
 But a new tunnel counted the time of its dial as that of a verified answer, so the shop moved there until its home site changed.
 A new tunnel now asks again. A first version did so after every unverified answer, and failed seed 5001 of the fuzzer `overlap`, on a satellite link, with 3.2 s instead of 2.1.
 
+## At full size
+
+One run of `ab87bfee` or a later commit on 60 machines, against one before. Their hosts withheld 22% of the cores instead of 9 to 11%, so the runs compare badly.
+Both were void, and both had a storm in the warm-up, in which hubs carried a fifth of the load.
+
+| | before | after |
+| --- | --- | --- |
+| hub changes; forced | 38,166; 1,646 | 7,573; 1,689 |
+| "does not reach a connector": in the warm-up; later | 28,128; 3,401 | 2,055; 208 |
+| "loses packets or stalls" | 4,051 | 1,643, nearly all for stalls |
+| "preferred or less loaded" | 878 | 1,985 |
+| goodput of the median shop | 46 to 72% | 42 to 51% |
+
+**Both targets are missed.** Before the site's loss, 827 shops left their own cell's hub for its stalls, although their connector shared its machine. A hosted shop does not see the first
+30 ms of its own pauses, so its count did not stop that. The hub now subtracts four times the stalls of the shop's leg from the count that it reports (`failover/stalling-cell`:
+no change instead of 8). That has not run at full size. Another 466 left a hub that was full, as designed: the slowest machines had one idle core of eight, and five threads waiting.
+
 ## Open
+
+- `traps/cross-traffic-both-ways` has 2,100 to 3,500 kbit/s on most seeds, before and after, but two builds gave 1,905 and 1,153 on the file's seed, against a limit of 2,000.
+  The Cubic flows' queue then passes for a longer route for 14 s, because it falls by under 8%.
 
 - A frozen site still costs new connections 2.2 s: the pool waits 1 s to tell it from a pause, the routes 0.5 s, and the SYN for its next retransmission. Leases replace that wait.
 - A shop with little traffic learns of its hub's pauses only when one hits a packet, so the first long one can move it to another site for up to a minute: up to 5 of 12
   simulated shops at 8%. The first guess was an inflated first RTT sample, but 0.3 s more of samples changed nothing.
-- A hosted shop does not see the first 30 ms of its own pauses. So in the lab, the shops of a machine that begins to stall can still leave its hub, and then return.
 - A hub on a slow host can call a healthy connector slow, because its unused legs are rarely sampled and so look better.

@@ -74,6 +74,13 @@ fn long_pauses_of_every_host_move_no_shop_and_fail_no_payment() {
 }
 
 #[test]
+fn stalling_hub_is_not_left_while_the_connector_stalls_too() {
+    let mut failures = list_logged_failures("failover/stalling-cell");
+    failures.retain(|line| line.contains("active hub changed"));
+    assert_eq!(failures, [""; 0]);
+}
+
+#[test]
 fn crash_during_a_pause_is_reported() {
     let failures = list_logged_failures("crash-during-pause");
     for message in ["active hub changed", "hub state changed"] {

@@ -427,7 +427,7 @@ impl Gateway for Shop {
 
     fn handle_pause(&mut self, now: Timestamp, duration: Duration) {
         self.hubs.links.iter_mut().for_each(|link| link.dialer.handle_pause(now, duration));
-        self.hubs.shop_stalls.counter.record_pause(now, duration);
+        self.hubs.shop_stalls.record_pause(now, duration);
         self.failover.handle_pause(duration);
         self.hub_health.handle_pause(duration);
         for (_, peer) in &mut self.sessions.peers {

@@ -12,6 +12,7 @@ use crate::message::{
     MAX_POOL_MEMBERS, MAX_WATCHED_CONNECTORS, Message, OVERLOAD_REPORT_LIFETIME, PoolMember, Query,
     ShopProfile, compute_profile_hash,
 };
+use crate::stall_counter::STALL_RATIO;
 use crate::{Event, StoreRequest, select_worker};
 
 /// The number of times that a change is announced, one maintenance interval apart at most.
@@ -393,6 +394,14 @@ impl Hub {
                 rtt_micros: path.get_base_rtt().as_micros() as u32,
             })
         });
+        // A move gains nothing while a session's connector stalls too.
+        let sessions = state.query.connectors.iter().filter(|watched| watched.1);
+        let leg_stall_count = (sessions
+            .filter_map(|&(id, _)| self.connectors.find_leg(id, shop.key)))
+        .map(|leg| legs[leg].state.delay.stalls.peak.get_count(now))
+        .reduce(f32::min);
+        let stall_count = (self.stalls.get_count(now))
+            .saturating_sub((STALL_RATIO * leg_stall_count.unwrap_or_default()) as u8);
         let profile = self
             .policy
             .roster
@@ -414,7 +423,7 @@ impl Hub {
             has_key_conflict: shop.key_conflict_at.is_some(),
             is_stalling: false,
             accepts_events: true,
-            stall_count: self.stalls.get_count(now),
+            stall_count,
             is_unverified: self.connectors.has_unverified_leg(shop.key, state),
             inventory_version: self.policy.roster.as_ref().map(|it| it.version).unwrap_or_default(),
         }

@@ -6,6 +6,7 @@ use nestgate_tunnel::Path;
 use nestgate_wire::Timestamp;
 
 use super::Hub;
+use crate::stall_counter::StallCounter;
 
 /// A leg is late while its round trip has this much added delay: all that a call may have.
 const MAX_ADDED_DELAY: Duration = Duration::from_millis(30);
@@ -33,6 +34,9 @@ impl Hub {
         for (_, leg) in legs {
             let is_late = leg.tunnel.get_path(0).is_none_or(is_path_late);
             let delay = &mut leg.state.delay;
+            if is_late && delay.recent_samples & 1 == 0 {
+                delay.stalls.record_stall(now);
+            }
             if delay.record_sample(is_late, min_fraction) {
                 let is_slow = delay.is_slow;
                 tracing::info!(connector = leg.name, is_slow, "connector delay changed");
@@ -53,6 +57,8 @@ pub(super) struct LegDelay {
     pub(super) is_slow: bool,
     /// A bit for each of the latest samples that was late.
     recent_samples: u64,
+    /// Each run of late samples counts once.
+    pub(super) stalls: StallCounter,
 }
 
 impl LegDelay {

@@ -13,9 +13,10 @@ use rand::rngs::StdRng;
 
 use self::search::{DialSchedule, Search};
 use super::hub_link::{HubLink, update_states};
-use super::hub_stalls::{ShopStalls, compare_stalls};
+use super::hub_stalls::compare_stalls;
 use crate::message::ConnectorReport;
 use crate::select_worker;
+use crate::stall_counter::StallCounter;
 
 /// The number of healthy hubs to keep tunnels with. From [`LONG_RTT`] it is one more, because a dial
 /// after the failure of two would end too late.
@@ -51,7 +52,7 @@ pub(super) struct HubPool {
     route_search: Option<DialSchedule>,
     /// Whether the fastest uplink that has last worked has an RTT of at least [`LONG_RTT`].
     pub(super) has_long_rtt: bool,
-    pub(super) shop_stalls: ShopStalls,
+    pub(super) shop_stalls: StallCounter,
 }
 
 /// One run of [`HubPool::update_links`].
@@ -93,7 +94,7 @@ impl HubPool {
             searches: Vec::new(),
             route_search: None,
             has_long_rtt: false,
-            shop_stalls: ShopStalls::default(),
+            shop_stalls: StallCounter::default(),
         };
         pool.set_policy_hubs([]);
         pool
@@ -182,7 +183,7 @@ impl HubPool {
         active: Option<GatewayId>,
         rng: &mut StdRng,
     ) -> Timestamp {
-        compare_stalls(now, &mut self.links, &mut self.shop_stalls);
+        compare_stalls(now, &mut self.links, &self.shop_stalls);
         update_states(now, &mut self.links);
         if let Some(link) = active.and_then(|hub| self.find_link_mut(hub)) {
             link.needed_at = now;

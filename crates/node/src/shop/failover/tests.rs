@@ -86,7 +86,7 @@ impl Fixture {
             let active = Some(self.pool.links[self.active].dialer.hub);
             let Self { now, failover, pool, connectors, rng, .. } = self;
             compare_routes(*now, &mut pool.links, connectors, &failover.permitted_classes);
-            compare_stalls(*now, &mut pool.links, &mut pool.shop_stalls);
+            compare_stalls(*now, &mut pool.links, &pool.shop_stalls);
             update_states(*now, &mut pool.links);
             let switch = failover.select_hub(*now, pool, active, connectors, rng)?;
             self.active = 1 - self.active;
@@ -404,7 +404,7 @@ fn postponement_delays_a_return_but_not_the_move_from_an_impaired_hub() {
 fn pausing_hub_is_not_left_by_a_shop_that_pauses_too() {
     let mut fixture = Fixture::new();
     for _ in 0..4 {
-        fixture.pool.shop_stalls.counter.record_pause(fixture.now, Duration::from_millis(60));
+        fixture.pool.shop_stalls.record_pause(fixture.now, Duration::from_millis(60));
     }
     fixture.get_answer(0).stall_count = 12;
     fixture.pool.links[1].answered_at = Timestamp::MAX;
