@@ -109,20 +109,25 @@ A new tunnel now asks again. A first version did so after every unverified answe
 
 ## At full size
 
-One run of `ab87bfee` or a later commit on 60 machines, against one before. Their hosts withheld 22% of the cores instead of 9 to 11%, so the runs compare badly.
-Both were void, and both had a storm in the warm-up, in which hubs carried a fifth of the load.
+One run each on 60 machines, all void. Their hosts withheld about 10%, 22% and 20% of the cores. The first two had a storm in the warm-up, which came from the pool and not
+from these mechanisms, and in which hubs carried a fifth of the load. None has the last change below.
 
-| | before | after |
-| --- | --- | --- |
-| hub changes; forced | 38,166; 1,646 | 7,573; 1,689 |
-| "does not reach a connector": in the warm-up; later | 28,128; 3,401 | 2,055; 208 |
-| "loses packets or stalls" | 4,051 | 1,643, nearly all for stalls |
-| "preferred or less loaded" | 878 | 1,985 |
-| goodput of the median shop | 46 to 72% | 42 to 51% |
+| | before | with these changes | also without the storm |
+| --- | --- | --- | --- |
+| hub changes; forced | 38,166; 1,646 | 7,573; 1,689 | 3,201; 1,603 |
+| "does not reach a connector" | 31,529 | 2,263 | 0 |
+| "loses packets or stalls" | 4,051 | 1,643 | 806 |
+| goodput of the median shop, before the site's loss; after it | 46 to 72%; 66% | 48 to 51%; 42% | 98 to 99%; 69% |
+| goodput of 90% of the shops, before that loss | 10 to 23% | 5 to 11% | 30 to 41% |
 
-**Both targets are missed.** Before the site's loss, 827 shops left their own cell's hub for its stalls, although their connector shared its machine. A hosted shop does not see the first
-30 ms of its own pauses, so its count did not stop that. The hub now subtracts four times the stalls of the shop's leg from the count that it reports (`failover/stalling-cell`:
-no change instead of 8). That has not run at full size. Another 466 left a hub that was full, as designed: the slowest machines had one idle core of eight, and five threads waiting.
+**Both targets are missed,** and the last run had stalls of 6.3 s. Stalls and their returns are its whole excess of hub changes: shops left their own cell's hub, although their connector
+shared its machine. A hosted shop does not see the first 30 ms of its own pauses, so its count did not stop that. The hub now subtracts four times the stalls of the shop's leg from the count that it reports
+(`failover/stalling-cell`: no change instead of 8).
+
+In namespaces, with one of three cells frozen for half of the time, that gave 3 hub changes instead of 37. But the tail's goodput was 63 and 29% instead of 77 and 61%, and the longest stall
+3.6 s instead of 2.5. That is one run each, of builds that differ in other commits too, so staying may have a cost.
+
+With 199 shops on one overloaded connector, ignoring the backlog of pauses costs nothing: 1,686 and 1,707 Mbit/s, against 1,553 without it (namespaces).
 
 ## Open
 
