@@ -910,6 +910,20 @@ fn full_connector_halves_the_reports_of_both_ends_except_for_payments() {
 }
 
 #[test]
+fn signal_does_not_run_the_scheduler_for_a_backlog_behind_a_rate_limit() {
+    let is_due = [None, std::num::NonZero::new(10_000)].map(|bulk| {
+        let mut pair = Pair::new();
+        pair.sessions[SHOP]
+            .set_rate_limits(pair.now, nestgate_wire::RateLimits { video: None, bulk });
+        pair.start_transfer(SHOP, Class::Bulk, 300_000);
+        pair.run_for(60, |_, _| false);
+        pair.sessions[SHOP].handle_signal(pair.now, 0, make_signal(2 * DELAYS[0]));
+        pair.sessions[SHOP].get_send_time() <= pair.now
+    });
+    assert_eq!(is_due, [true, false]);
+}
+
+#[test]
 fn backlog_keeps_to_one_path_while_the_worker_is_short_of_cpu_time() {
     let uses_second_path = [false, true].map(|is_short| {
         let mut pair = Pair::new();

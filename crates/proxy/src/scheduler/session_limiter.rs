@@ -48,7 +48,7 @@ impl SessionLimiter {
     }
 
     /// Whether a backlog of `class` is due to the data centre, and must not spill onto other paths.
-    pub(super) fn is_single_path(&self, now: Timestamp, class: Class) -> bool {
+    pub(crate) fn is_single_path(&self, now: Timestamp, class: Class) -> bool {
         now < self.cpu_limited_until
             || self.get_rate(now, class).is_some()
             || self.get_rate(now, Class::Bulk).is_some_and(|rate| rate < LOW_BULK_RATE)

@@ -48,10 +48,14 @@ impl Session {
     }
 
     /// Applies the new limits of the pacer of `path` to all that waits for it.
-    pub(super) fn reschedule_path(&mut self, path: usize) {
+    pub(super) fn reschedule_path(&mut self, now: Timestamp, path: usize) {
         self.paths[path].reschedule_backlog(path, &mut self.subflows.timers);
-        // Another path may now take the flows' unsent bytes.
-        self.needs_send |= self.has_elastic_backlog(path);
+        // Another path may now take the flows' unsent bytes. In overload none does, and the rate
+        // limit has a timer.
+        let is_single_path = |class| self.session_limiter.is_single_path(now, class);
+        let is_overloaded = is_single_path(Class::Bulk)
+            && (is_single_path(Class::Video) || self.flows.get_scheduled_count(Class::Video) == 0);
+        self.needs_send |= !is_overloaded && self.has_elastic_backlog(path);
     }
 
     /// Whether payments, voice or control messages wait to be sent.

@@ -30,7 +30,7 @@ impl Session {
         self.coupled_rates[path] = controller.get_coupled_rate();
         pacer.set_limits(now, controller.get_send_limits(now));
         self.needs_turn |= signal.is_suspect || signal.sample_packets.lost > 0 || has_resumed;
-        self.reschedule_path(path);
+        self.reschedule_path(now, path);
         if has_resumed {
             self.subflows.resume_path(now, path, &mut self.flows);
             self.maintenance_at = now;
