@@ -84,6 +84,11 @@ const VIDEO_GAIN_FACTOR: f64 = 0.5;
 const GROWTH_STEP: f64 = 0.002;
 const GROWTH_ONSET_COUNT: u32 = 25;
 const MAX_GROWTH: f64 = 0.1;
+/// The targets of high limits hardly differ. So where a worker is full, and a leg's mean sender of bulk
+/// in the other direction has over `MAX_DIRECTION_RATIO` times the limit and `REFERENCE_RATE`, each
+/// update raises the limit by this much per factor e of that excess.
+const DIRECTION_GROWTH: f64 = 0.02;
+const MAX_DIRECTION_RATIO: f64 = 2.0;
 /// A class that is further than this fraction below its rate at saturation grows in proportion.
 const RATE_NOISE: f64 = 0.1;
 /// No session stalls: these are 64 and 256 kbit/s.
@@ -197,6 +202,10 @@ impl WorkerDelay {
 pub(crate) struct LegLimiter {
     video: ClassLimit,
     bulk: ClassLimit,
+    /// The bulk that comes from the leg. The far worker has its limit.
+    incoming_bulk: ClassLimit,
+    /// Whether only a worker has a queue, which both directions share.
+    is_queue_shared: bool,
     /// The far worker's latest [`Message::InputDelay`], and when it expires.
     peer_delay: Duration,
     peer_delay_expires_at: Timestamp,
@@ -251,15 +260,17 @@ impl LegLimiter {
             Class::Video => &mut self.video,
             Class::Bulk => &mut self.bulk,
         };
-        class.byte_count += length;
         if is_shedding {
             class.sender_rates.record_packet(sender, length);
         }
-        if class.senders.len() <= sender / 64 {
-            class.senders.resize(sender / 64 + 1, 0);
+        class.record_packet(sender, length)
+    }
+
+    /// Like [`record_packet`](Self::record_packet), for a packet that has come from the leg.
+    pub(crate) fn record_incoming_packet(&mut self, sender: usize, class: Class, length: usize) {
+        if class == Class::Bulk {
+            self.incoming_bulk.record_packet(sender, length);
         }
-        let (word, bit) = (&mut class.senders[sender / 64], 1 << (sender % 64));
-        std::mem::replace(word, *word | bit) & bit == 0
     }
 
     /// Takes a report on the leg.
@@ -390,6 +401,8 @@ impl LegLimiter {
         let leg_delay = leg_delay + (leg_weight - 1.0) * (leg_delay - self.baseline_delay).max(0.0);
         let delays = [own_delay, leg_delay, peer_delay];
         let worker_delay = own_delay.max(peer_delay);
+        self.incoming_bulk.end_interval(sample.interval);
+        self.is_queue_shared = leg_delay - self.baseline_delay < worker_delay.max(IDLE_DELAY);
         let excess_delay = worker_delay.max(leg_delay) - self.baseline_delay;
         let has_backlog = excess_delay > IDLE_DELAY;
         self.pause_filter.record_interval(sample.interval, sample.pause.as_secs_f64(), has_backlog);
@@ -510,6 +523,14 @@ impl LegLimiter {
         } else {
             0.0
         };
+        let direction_excess =
+            self.incoming_bulk.get_mean_rate() / (MAX_DIRECTION_RATIO * limit.max(REFERENCE_RATE));
+        let is_leg_free = self.is_queue_shared && dropped_time == 0.0 && !self.policer.is_policed();
+        let growth = if is_leg_free && !is_video_limited {
+            growth.max(DIRECTION_GROWTH * direction_excess.ln())
+        } else {
+            growth
+        };
         let gain = (total_rate / class.rate.max(min_rate)).clamp(1.0, MAX_GAIN_FACTOR);
         let gain = if is_video_limited { VIDEO_GAIN_FACTOR * gain } else { gain };
         let change = growth
@@ -532,6 +553,20 @@ impl LegLimiter {
 }
 
 impl ClassLimit {
+    /// Returns whether it is the first packet of `sender` in this interval.
+    fn record_packet(&mut self, sender: usize, length: usize) -> bool {
+        self.byte_count += length;
+        if self.senders.len() <= sender / 64 {
+            self.senders.resize(sender / 64 + 1, 0);
+        }
+        let (word, bit) = (&mut self.senders[sender / 64], 1 << (sender % 64));
+        std::mem::replace(word, *word | bit) & bit == 0
+    }
+
+    fn get_mean_rate(&self) -> f64 {
+        self.rate / self.sender_count.max(1.0)
+    }
+
     fn is_binding(&self) -> bool {
         self.limit.is_some_and(|limit| limit < MAX_BINDING_HEADROOM * self.rate)
     }
@@ -552,8 +587,7 @@ impl ClassLimit {
     /// second means that the load is 1 + `slope` times the capacity.
     fn start_limit(&mut self, slope: f64, min_rate: f64) {
         self.full_rate = self.rate;
-        let mean_rate = self.rate / self.sender_count.max(1.0);
-        self.limit = Some((mean_rate / (1.0 + slope.clamp(0.0, 1.0))).max(min_rate));
+        self.limit = Some((self.get_mean_rate() / (1.0 + slope.clamp(0.0, 1.0))).max(min_rate));
     }
 }
 
@@ -613,6 +647,37 @@ mod tests {
         assert!(model.queue_delay < 0.01, "{} s", model.queue_delay);
         model.run_intervals(60, [0.5, 0.1]);
         assert_eq!(model.limiter.get_limits(), None);
+    }
+
+    #[test]
+    fn direction_that_starts_later_gets_its_share_of_a_worker() {
+        let mut limiters = [(); 2].map(|()| LegLimiter::default());
+        let (mut queue_delay, mut rates, mut now) = (0.0, [0.0; 2], Timestamp::ZERO);
+        let mut pending_limits = VecDeque::from([[None; 2]; 3]);
+        let interval = UPDATE_INTERVAL.as_secs_f64();
+        for index in 0..400 {
+            // The second direction has a low rate for 4 s, and then 4 s to catch up.
+            let demands = [2.0 * CAPACITY, if index < 200 { 0.01 } else { 2.0 } * CAPACITY];
+            let limits: [Option<f64>; 2] = pending_limits.pop_front().unwrap();
+            rates = [0, 1].map(|it| demands[it].min(limits[it].unwrap_or(f64::INFINITY)));
+            let load = (rates[0] + rates[1]) / CAPACITY;
+            queue_delay = (queue_delay + (load - 1.0) * interval).clamp(0.0, 0.1);
+            now += UPDATE_INTERVAL;
+            for (direction, limiter) in limiters.iter_mut().enumerate() {
+                let [own, other] =
+                    [direction, 1 - direction].map(|it| (rates[it] * interval) as usize);
+                limiter.record_packet(0, Class::Bulk, own);
+                limiter.record_incoming_packet(0, Class::Bulk, other);
+                let delay = Duration::from_secs_f64(queue_delay);
+                limiter.end_interval(
+                    now,
+                    WorkerSample { interval, delay, rate: CAPACITY, pause: Duration::ZERO },
+                );
+            }
+            pending_limits.push_back(limiters.each_ref().map(|it| it.bulk.limit));
+        }
+        assert!(rates.iter().all(|&rate| rate > 0.25 * CAPACITY), "{rates:?}");
+        assert!(queue_delay < MAX_TARGET_DELAY, "{queue_delay} s");
     }
 
     #[test]

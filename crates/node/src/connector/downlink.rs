@@ -122,6 +122,7 @@ impl LegReceiver<'_> {
             }
             peer.session.set_handshake_hub((peer.state.leg != Some(leg)).then_some(self.hub));
         }
+        self.limiter.record_incoming_packet(index, header.class, packet.len());
         if !self.sessions.receive_packet(now, index, header, packet) {
             return Ok(());
         }

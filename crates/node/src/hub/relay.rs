@@ -192,6 +192,11 @@ impl Hub {
                         self.realtime_packet_count += u64::from(relay.realtime);
                         self.shops.find_index(relay.peer).ok_or(DropCause::NoRoute).and_then(
                             |shop| {
+                                leg.state.limiter.record_incoming_packet(
+                                    shop,
+                                    relay.class,
+                                    payload.len(),
+                                );
                                 let shop = self.shops.schedule_peer(shop);
                                 shop.state.shares.record_packet(
                                     now,
