@@ -183,7 +183,10 @@ impl TunnelSockets {
     ) {
         self.tls.receive_packets(gateway, priority);
         let priority = priority as usize;
-        self.endpoints.iter_mut().for_each(|it| it.queues[priority].receive_errors(gateway));
+        for Endpoint { queues, .. } in &mut self.endpoints {
+            queues[priority]
+                .receive_errors(|remote| gateway.handle_port_unreachable(get_time(), remote));
+        }
         let mut budget = TimeBudget::new(max_time);
         while self.endpoints.iter().any(|endpoint| endpoint.queues[priority].is_readable)
             && budget.start_unit().is_some()
@@ -543,6 +546,33 @@ mod tests {
             let socket = sockets.endpoints[0].get_send_socket().unwrap();
             set_option(socket, libc::SOL_SOCKET, libc::SO_NO_CHECK, 1).unwrap();
         }
+    }
+
+    #[test]
+    fn hub_finds_closed_ports_on_any_of_its_sockets() {
+        let mut poll = mio::Poll::new().unwrap();
+        let peers = [(); 41].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        // The kernel selects the socket for an error by a hash of the addresses.
+        let [local, mut closed @ ..] = peers.map(|peer| peer.local_addr().unwrap());
+        let binding = Binding { port: local.port(), ..Binding::default() };
+        let mut sockets = TunnelSockets::new(poll.registry(), &[binding]).unwrap();
+        sockets.listen(poll.registry(), local.ip(), [None, None]).unwrap();
+        let (mut events, mut reported) = (mio::Events::with_capacity(8), Vec::new());
+        closed.sort();
+        for address in closed {
+            send_batch(&mut sockets, poll.registry(), &[address]);
+            while !reported.contains(&address) {
+                poll.poll(&mut events, Some(Duration::from_secs(10))).unwrap();
+                assert!(!events.is_empty(), "no error for {address}");
+                for event in &events {
+                    let Source::Tunnel(index) = event.token().into() else { continue };
+                    sockets.set_ready(index, event.is_error());
+                    sockets.endpoints[0].queues[index].receive_errors(|it| reported.push(it));
+                }
+            }
+        }
+        reported.dedup();
+        assert_eq!(reported, closed);
     }
 
     #[test]

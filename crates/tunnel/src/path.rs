@@ -715,15 +715,11 @@ impl Path {
         buffer.extend([0; DATA_OVERHEAD - TAG_LENGTH]);
         write_frames(&mut self.queues, buffer);
         #[cfg(fuzzing)]
-        let size = {
-            buffer.resize(start + size - TAG_LENGTH, 0);
-            nestgate_wire::fuzzing::corrupt_plaintext(
-                "Packet",
-                buffer,
-                start + DATA_OVERHEAD - TAG_LENGTH,
-            );
-            buffer.len() + TAG_LENGTH - start
-        };
+        nestgate_wire::fuzzing::corrupt_plaintext(
+            "Packet",
+            buffer,
+            start + DATA_OVERHEAD - TAG_LENGTH,
+        );
         buffer.resize(start + size, 0);
         keys.send.seal(header, self.sent_sequence, now, &mut buffer[start..]);
     }

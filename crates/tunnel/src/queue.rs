@@ -150,9 +150,12 @@ impl ClassQueues {
         capacity: usize,
     ) -> Result<(), DropCause> {
         let queue = self.queues[class as usize].get_or_insert_with(|| {
-            SPARE_QUEUES
-                .with_borrow_mut(|spares| spares[self.kind as usize][class as usize].pop())
-                .unwrap_or_default()
+            SPARE_QUEUES.with_borrow_mut(|spares| {
+                let spares = &mut spares[self.kind as usize][class as usize];
+                let queue = spares.pop();
+                spares.last().into_iter().for_each(|next| prefetch_value(&**next));
+                queue.unwrap_or_default()
+            })
         });
         let start = queue.bytes.len();
         if start > MAX_QUEUE_BYTES {

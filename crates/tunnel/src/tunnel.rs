@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nestgate_wire::frame::{Frame, RELAY_OVERHEAD, RelayHeader};
+use nestgate_wire::frame::{Frame, RELAY_OVERHEAD, RelayHeader, split_relay};
 use nestgate_wire::packet::{DataHeader, Priority};
 use nestgate_wire::{DropCause, MAX_PATHS, PathSignal, Role, Timestamp};
 
@@ -386,7 +386,12 @@ fn handle_frames(
     deliver: &mut impl FnMut(Received<'_>),
 ) -> Result<bool, DropCause> {
     let mut has_saturation_notice = false;
-    while let Some(frame) = Frame::parse(&mut frames)? {
+    loop {
+        while let Some((header, packet, rest)) = split_relay(frames) {
+            frames = rest;
+            deliver(record_relay(arrived_at, path, header, packet));
+        }
+        let Some(frame) = Frame::parse(&mut frames)? else { break };
         match frame {
             Frame::Ping => path.handle_ping(now),
             Frame::Feedback(feedback) => {
@@ -412,6 +417,18 @@ fn handle_frames(
     Ok(has_saturation_notice)
 }
 
+#[inline]
+fn record_relay<'a>(
+    arrived_at: Timestamp,
+    path: &mut Path,
+    header: RelayHeader,
+    packet: &'a [u8],
+) -> Received<'a> {
+    path.collector.record_frame(arrived_at, packet.len() + RELAY_OVERHEAD);
+    path.record_relay(arrived_at, header);
+    Received::Relay(header, packet)
+}
+
 fn deliver_payload(
     arrived_at: Timestamp,
     path: &mut Path,
@@ -423,11 +440,7 @@ fn deliver_payload(
             path.collector.record_frame(arrived_at, 0);
             deliver(Received::Message(message));
         }
-        Frame::Relay(header, packet) => {
-            path.collector.record_frame(arrived_at, packet.len() + RELAY_OVERHEAD);
-            path.record_relay(arrived_at, header);
-            deliver(Received::Relay(header, packet));
-        }
+        Frame::Relay(header, packet) => deliver(record_relay(arrived_at, path, header, packet)),
         Frame::Unknown { .. } => path.collector.record_frame(arrived_at, 0),
         Frame::Ping
         | Frame::Saturated

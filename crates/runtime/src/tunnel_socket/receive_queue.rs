@@ -1,6 +1,7 @@
 //! The packets of one priority that wait in the kernel, at one address.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -128,7 +129,8 @@ impl ReceiveQueue {
         }
     }
 
-    pub(super) fn receive_errors(&mut self, gateway: &mut impl Gateway) {
+    /// Passes the destinations whose hosts have reported a closed port.
+    pub(super) fn receive_errors(&mut self, mut handle_closed_port: impl FnMut(SocketAddr)) {
         if !self.has_errors {
             return;
         }
@@ -136,7 +138,7 @@ impl ReceiveQueue {
         let errors = sockets.flat_map(|socket| std::iter::from_fn(|| receive_error(socket)));
         let errors = errors.take(ERROR_BUDGET).inspect(|&(remote, is_port_closed)| {
             if is_port_closed {
-                gateway.handle_port_unreachable(get_time(), remote);
+                handle_closed_port(remote);
             }
         });
         self.has_errors = errors.count() == ERROR_BUDGET;
