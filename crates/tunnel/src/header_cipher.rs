@@ -1,4 +1,4 @@
-//! Protects the headers of a partly encrypted packet with two AES blocks, at a quarter of the cost of
+//! Protects the headers of a partly encrypted packet with two AES blocks, at half the cost of
 //! AES-GCM (`journal/hub-fast-path.md`).
 //!
 //! It is encrypt-then-MAC: AES-CTR, and CBC-MAC over one block, which holds the nonce and the

@@ -48,7 +48,7 @@ pub(super) struct ReceiveQueue {
     /// The socket of the previous source port, and when it expires. It has the same event token.
     retired: Option<(Socket, Timestamp)>,
     /// A hub's third socket of this port, which sends, and receives only errors. The interrupts' core
-    /// writes to `socket` for each packet, so sending through that one costs a hub 4% more.
+    /// writes to `socket` for each packet, so sending through that one costs a hub up to 4% more.
     sender: Option<Socket>,
     pub(super) ring: Option<ReceiveRing>,
     pub(super) is_readable: bool,
