@@ -15,6 +15,7 @@ use nestgate_wire::{
     Class, ClassCounters, MAX_REALTIME_AGE, SpareCapacity, Timestamp, encode_record,
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 pub(crate) use self::clock::Arrival;
 use self::clock::{ClockHistory, PeerClock};
@@ -44,6 +45,8 @@ const MAX_WHOLE_LENGTH: usize = 1372;
 const MAX_PAYLOAD: usize = 65_527;
 /// No datagram is accepted while this many wait for a receipt.
 const MAX_UNACKNOWLEDGED_COUNT: usize = 1 << 17;
+/// The spare buffers that outlast a burst.
+const MAX_SPARE_PAYLOADS: usize = 16;
 /// The payload bytes kept for an ICMP error.
 const PREFIX_LENGTH: usize = 64;
 /// The longest record with an [`ApplicationHeader`].
@@ -102,6 +105,9 @@ impl DatagramFrame {
     }
 }
 
+/// The buffers of earlier voice datagrams, which the next ones reuse.
+pub(crate) type SparePayloads = SmallVec<[Vec<u8>; 1]>;
+
 /// Queues datagrams, and follows each until it has exactly one outcome.
 #[derive(Default)]
 #[repr(C, align(64))]
@@ -109,8 +115,7 @@ pub(crate) struct DatagramSender {
     /// One entry per sequence number from `first_sequence`; `None` once the outcome is known.
     unacknowledged: VecDeque<Option<SentDatagram>>,
     first_sequence: u64,
-    /// The buffer of an earlier voice datagram, which the next one reuses.
-    pub(crate) spare_payload: Vec<u8>,
+    pub(crate) spare_payloads: SparePayloads,
     queues: [ClassQueue; 4],
     /// A bit for each class whose queue may hold datagrams.
     queued_classes: u8,
@@ -247,7 +252,7 @@ impl DatagramSender {
         }
         self.queued_classes |= 1 << class as u8;
         let mut buffer = match class {
-            Class::Voice => std::mem::take(&mut self.spare_payload),
+            Class::Voice => self.spare_payloads.pop().unwrap_or_default(),
             _ => Vec::new(),
         };
         payload.clone_into(&mut buffer);
@@ -272,6 +277,7 @@ impl DatagramSender {
     pub(crate) fn release_spare_capacity(&mut self) {
         self.unacknowledged.release_spare_capacity();
         self.outcomes.undelivered.release_spare_capacity();
+        self.spare_payloads.truncate(MAX_SPARE_PAYLOADS);
         self.queues.iter_mut().for_each(|queue| queue.datagrams.release_spare_capacity());
     }
 

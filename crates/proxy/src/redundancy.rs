@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use nestgate_wire::{Class, MAX_PATHS, Timestamp, encode_record};
 
-use crate::datagram::{DatagramFrame, REALTIME_AGE_LIMIT};
+use crate::datagram::{DatagramFrame, REALTIME_AGE_LIMIT, SparePayloads};
 use crate::flow::send_buffer::SendBuffer;
 use crate::flow::table::FlowTable;
 use crate::flow_descriptor::FlowId;
@@ -135,7 +135,7 @@ impl CopyQueue {
         flow: FlowId,
         payload: Payload,
     ) {
-        self.remove_expired(now);
+        self.remove_expired(now, drop);
         if self.originals.len() == MAX_ORIGINAL_COUNT
             && let Some(Original { flow, sent_at, payload: Payload::Datagram(frame), .. }) =
                 self.originals.pop_front()
@@ -163,33 +163,31 @@ impl CopyQueue {
         self.originals.push_back(original);
     }
 
-    /// Records a datagram that has left on `path`. Returns a payload buffer that is no longer needed.
+    /// Records a datagram that has left on `path`. Adds the buffers of expired ones to `spare_payloads`.
     pub(crate) fn record_datagram(
         &mut self,
         now: Timestamp,
         path: usize,
         frame: DatagramFrame,
-    ) -> Option<Vec<u8>> {
+        spare_payloads: &mut SparePayloads,
+    ) {
         let flow = frame.header.flow;
         if frame.header.fragment.is_some() {
             // Fragments are not copied.
             self.uncopied.record_datagram(flow, frame.received_at);
-            return None;
+            return;
         }
-        let buffer = self.remove_expired(now);
+        self.remove_expired(now, |buffer| spare_payloads.push(buffer));
         self.push(now, path, 0.0, flow, Payload::Datagram(frame));
-        buffer
     }
 
-    /// Removes the originals that get no more copies, and returns the buffer of a datagram among them.
-    fn remove_expired(&mut self, now: Timestamp) -> Option<Vec<u8>> {
-        let mut buffer = None;
+    /// Removes the originals that get no more copies, and passes their datagrams' buffers to `reuse_buffer`.
+    fn remove_expired(&mut self, now: Timestamp, mut reuse_buffer: impl FnMut(Vec<u8>)) {
         while let Some(original) = self.originals.pop_front_if(|it| it.is_expired(now)) {
             if let Payload::Datagram(frame) = original.payload {
-                buffer = Some(frame.payload);
+                reuse_buffer(frame.payload);
             }
         }
-        buffer
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -226,7 +224,7 @@ impl CopyQueue {
         let mut timeout = Timestamp::MAX;
         if class != Class::Voice {
             // The next datagram removes those of voice, and reuses a buffer.
-            self.remove_expired(now);
+            self.remove_expired(now, drop);
         }
         for original in &mut self.originals {
             let (is_due, next_at) = original.take_due(now, route);
@@ -298,7 +296,12 @@ mod tests {
     /// The milliseconds in which `route` gets a copy of a datagram that left on path 0 at time 0.
     fn list_copy_times(route: CopyRoute, first_ms: u64, successor_ms: u64) -> Vec<u64> {
         let (mut queue, mut flows) = (CopyQueue::default(), FlowTable::new(Side::Shop));
-        queue.record_datagram(Timestamp::ZERO, 0, build_datagram(Timestamp::ZERO, None));
+        queue.record_datagram(
+            Timestamp::ZERO,
+            0,
+            build_datagram(Timestamp::ZERO, None),
+            &mut SparePayloads::new(),
+        );
         let mut times = Vec::new();
         for millis in first_ms..50 {
             let now = Timestamp::ZERO + Duration::from_millis(millis);
@@ -332,7 +335,12 @@ mod tests {
                 let received_at = Timestamp::ZERO + Duration::from_millis(received_ms);
                 let now = Timestamp::ZERO + Duration::from_millis(millis);
                 let fragment = (millis == 0 && is_fragmented).then_some((0, 2));
-                queue.record_datagram(now, 0, build_datagram(received_at, fragment));
+                queue.record_datagram(
+                    now,
+                    0,
+                    build_datagram(received_at, fragment),
+                    &mut SparePayloads::new(),
+                );
                 let has_credit = millis > 0;
                 queue.poll_copies(now, Class::Voice, CopyRoute::Standby, &mut flows, |_| {
                     copy_times.extend(has_credit.then_some(millis));

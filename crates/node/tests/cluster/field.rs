@@ -117,3 +117,20 @@ fn abandoned_handshakes_leave_no_memory_behind() {
     let second_growth = measure_heap_growth(|| abandon_handshakes(10_000..20_000));
     assert!(first_growth < 16_000_000 && second_growth < 500_000, "{first_growth} {second_growth}");
 }
+
+#[test]
+fn simultaneous_calls_of_one_shop_are_queued_without_an_allocation() {
+    let mut network = Network::new();
+    let flows = [1, 2, 3].map(|port| {
+        network
+            .open_flow(SHOP, Transport::Udp, &format!("10.0.3.9:{port}"), "172.16.1.9:5004")
+            .unwrap()
+    });
+    let allocation_counts = Vec::from_iter((0..50).map(|_| {
+        network.run_for(0.02);
+        let (now, edge) = (network.now, network.get_edge(SHOP));
+        let send_datagram = |flow| edge.send_datagram(now, flow, now, 0, &[0; 172]).unwrap();
+        allocation_counter::measure(|| flows.into_iter().for_each(send_datagram)).count_total
+    }));
+    assert_eq!(allocation_counts[30..], [0; 20]);
+}

@@ -9,12 +9,15 @@ use std::time::Duration;
 
 use nestgate_wire::{SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::flow_descriptor::FlowId;
 
 /// The most queued bytes of a class, and of one of its flows.
 const MAX_QUEUE_BYTES: usize = 4 << 20;
 const MAX_FLOW_BYTES: usize = 2 << 20;
+/// The most datagrams that wait without queues of their flows.
+const MAX_SINGLE_COUNT: usize = 16;
 /// The bytes that a flow earns per round: one packet.
 const QUANTUM: isize = 1500;
 /// The headers of all layers on a datagram, in bytes.
@@ -114,8 +117,8 @@ impl FlowQueue {
 #[repr(C)]
 pub(super) struct FairQueue {
     queued_bytes: usize,
-    /// A datagram that no other one competes with, as in a call. It is in no flow's queue.
-    single: Option<QueuedDatagram>,
+    /// All datagrams, while each flow has only one, as calls do. Their turns are then their order here.
+    singles: SmallVec<[QueuedDatagram; 1]>,
     flows: FxHashMap<FlowId, FlowQueue>,
     /// The keys of `flows`, in the order of their turns.
     turns: VecDeque<FlowId>,
@@ -141,31 +144,35 @@ impl FairQueue {
     }
 
     pub(super) fn has_flow(&self, flow: FlowId) -> bool {
-        match &self.single {
-            Some(single) => single.flow == flow,
-            None => self.flows.get(&flow).is_some_and(|queue| !queue.entries.is_empty()),
+        match &self.singles[..] {
+            [] => self.flows.get(&flow).is_some_and(|queue| !queue.entries.is_empty()),
+            singles => singles.iter().any(|single| single.flow == flow),
         }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &QueuedDatagram> {
         let entries = self.turns.iter().flat_map(|flow| &self.flows[flow].entries);
-        entries.map(|entry| &entry.datagram).chain(&self.single)
+        entries.map(|entry| &entry.datagram).chain(&self.singles)
     }
 
     /// Returns whether there was capacity for `datagram`.
     pub(super) fn push(&mut self, datagram: QueuedDatagram) -> bool {
-        if self.is_empty() {
-            self.queued_bytes = datagram.get_size();
-            self.single = Some(datagram);
+        if self.is_empty()
+            || ((1..MAX_SINGLE_COUNT).contains(&self.singles.len())
+                && !self.has_flow(datagram.flow))
+        {
+            self.queued_bytes += datagram.get_size();
+            self.singles.push(datagram);
             return true;
         }
-        self.enqueue_single();
+        self.enqueue_singles();
         self.queued_bytes <= MAX_QUEUE_BYTES && self.push_to_flow(datagram)
     }
 
-    fn enqueue_single(&mut self) {
-        if let Some(single) = self.single.take() {
-            self.queued_bytes = 0;
+    fn enqueue_singles(&mut self) {
+        while !self.singles.is_empty() {
+            let single = self.singles.remove(0);
+            self.queued_bytes -= single.get_size();
             self.push_to_flow(single);
         }
     }
@@ -205,11 +212,12 @@ impl FairQueue {
         keeps_frames: bool,
         mut handle_drop: impl FnMut(QueuedDatagram),
     ) -> Option<QueuedDatagram> {
-        if let Some(single) = self.single.take_if(|it| !it.expires_in_transit(now, transit_time)) {
-            self.queued_bytes = 0;
+        if self.singles.first().is_some_and(|it| !it.expires_in_transit(now, transit_time)) {
+            let single = self.singles.remove(0);
+            self.queued_bytes -= single.get_size();
             return Some(single);
         }
-        self.enqueue_single();
+        self.enqueue_singles();
         if keeps_frames && now < self.overloaded_until {
             self.promote_small_flow(now);
         }
@@ -274,7 +282,7 @@ impl FairQueue {
         is_dropped: impl Fn(&QueuedDatagram) -> bool,
         mut handle_drop: impl FnMut(QueuedDatagram),
     ) {
-        self.enqueue_single();
+        self.enqueue_singles();
         for flow in &self.turns {
             let Some(queue) = self.flows.get_mut(flow) else { continue };
             while let Some(entry) = queue.pop_if(|entry| is_dropped(&entry.datagram)) {

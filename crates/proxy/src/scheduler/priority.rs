@@ -146,8 +146,8 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         }
         writer.write_frame(Frame::Datagram(&frame));
         let FrameOutput { sent_bytes, needs_flush } = writer.output;
-        if is_call && let Some(buffer) = calls.record_datagram(now, path, frame) {
-            self.datagrams.spare_payload = buffer;
+        if is_call {
+            calls.record_datagram(now, path, frame, &mut self.datagrams.spare_payloads);
         }
         Some(sent_bytes + if needs_flush { self.flush(path, class, content) } else { 0 })
     }
