@@ -92,4 +92,5 @@ queue as another's. A queue that outlasts four reports now ends `Startup` beside
 | 10 Mbit/s, 60 ms, 3 ms of jitter | 29.4 | 9.4 | 79.8 | 79.8 |
 | 30 Mbit/s, 60 ms, 8 ms of jitter | 35.5 | 20.2 | 44.5 | 44.7 |
 
-The low goodput of the last row is not explained. Downloads over UDP reach 83% on that link.
+In the last row the rate takes 9 s to reach the capacity, with or without this change; a routed download reaches 83%, and a proxied
+upload 94%. I did not find the cause.

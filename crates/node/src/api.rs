@@ -207,8 +207,8 @@ pub enum Event {
     /// The driver calls [`crate::Edge::confirm_delivery`] with what is delivered now, and confirms the rest
     /// of its writes as soon as they are. A report waits for the next `advance`.
     ConfirmationRequested(FlowHandle),
-    /// A byte that has not arrived yet is TCP urgent data. As in TCP, it replaces an earlier mark.
-    StreamUrgent {
+    /// A byte that has not arrived yet is TCP out-of-band data. As in TCP, it replaces an earlier mark.
+    StreamOutOfBand {
         /// The stream.
         flow: FlowHandle,
         /// The byte's offset.

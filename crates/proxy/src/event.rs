@@ -19,8 +19,8 @@ pub enum SessionEvent {
     Readable(FlowId),
     /// The owner now confirms what is delivered of a stream, after [`Confirmation::Deferred`](crate::Confirmation).
     ConfirmationRequested(FlowId),
-    /// The byte at this offset of a received stream is TCP urgent data.
-    Urgent(FlowId, u64),
+    /// The byte at this offset of a received stream is TCP out-of-band data.
+    OutOfBand(FlowId, u64),
     /// A stream has write capacity again.
     Writable(FlowId),
     /// The receive buffer of a stream's socket should have this many bytes.

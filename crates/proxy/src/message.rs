@@ -40,7 +40,7 @@ pub(crate) enum ControlMessage {
         owner: Owner,
         halvings: u8,
     },
-    /// The byte at `offset` is TCP urgent data. The sender holds it until `UrgentReceived`, so that
+    /// The byte at `offset` is TCP out-of-band data. The sender holds it until `UrgentReceived`, so that
     /// it cannot overtake this message.
     Urgent {
         flow: FlowId,

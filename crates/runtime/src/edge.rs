@@ -364,8 +364,8 @@ impl<G: Edge> Applications<G> for EdgeSockets {
             Event::SocketBufferResized { flow, size } => {
                 self.tcp.streams.resize_receive_buffer(flow, size)
             }
-            Event::StreamUrgent { flow, offset } => {
-                self.tcp.streams.set_urgent_offset(flow, offset)
+            Event::StreamOutOfBand { flow, offset } => {
+                self.tcp.streams.set_out_of_band_offset(flow, offset)
             }
             Event::StreamReadable(flow) | Event::StreamWritable(flow) => {
                 self.tcp.streams.schedule_flow(flow);

@@ -170,8 +170,8 @@ pub(crate) fn get_tcp_info(socket: &Socket) -> libc::tcp_info {
     }
 }
 
-/// Whether the next byte to read is TCP urgent data.
-pub(crate) fn is_at_urgent_mark(socket: &Socket) -> bool {
+/// Whether the next byte to read is TCP out-of-band data.
+pub(crate) fn is_at_out_of_band_mark(socket: &Socket) -> bool {
     query_socket(socket, SocketQuery::AtUrgentMark).is_ok_and(|value| value != 0)
 }
 

@@ -119,9 +119,9 @@ pub trait Edge: Gateway {
         max_length: usize,
     ) -> io::Result<usize>;
 
-    /// Reports that the next byte to be written is TCP urgent data. The write capacity can become
+    /// Reports that the next byte to be written is TCP out-of-band data. The write capacity can become
     /// 0.
-    fn mark_urgent(&mut self, _flow: FlowHandle) {}
+    fn mark_out_of_band(&mut self, _flow: FlowHandle) {}
 
     /// Marks the end of the local application's bytes (a TCP half-close).
     fn finish_stream(&mut self, now: Timestamp, flow: FlowHandle);

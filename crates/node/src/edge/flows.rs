@@ -220,8 +220,8 @@ impl<State> SessionTable<State> {
             SessionEvent::ConfirmationRequested(id) => {
                 Event::ConfirmationRequested(*peer.handles.get(&id)?)
             }
-            SessionEvent::Urgent(id, offset) => {
-                Event::StreamUrgent { flow: *peer.handles.get(&id)?, offset }
+            SessionEvent::OutOfBand(id, offset) => {
+                Event::StreamOutOfBand { flow: *peer.handles.get(&id)?, offset }
             }
             SessionEvent::Writable(id) => Event::StreamWritable(*peer.handles.get(&id)?),
             SessionEvent::SocketBufferResized(id, size) => {

@@ -223,8 +223,8 @@ impl<Role: EdgeRole> Edge for Role {
         self.get_sessions_mut().write_stream_from(now, flow, source, max_length)
     }
 
-    fn mark_urgent(&mut self, flow: FlowHandle) {
-        self.get_sessions_mut().update_flow(flow, |session, id| session.flows.mark_urgent(id));
+    fn mark_out_of_band(&mut self, flow: FlowHandle) {
+        self.get_sessions_mut().update_flow(flow, |session, id| session.flows.mark_out_of_band(id));
     }
 
     fn finish_stream(&mut self, now: Timestamp, flow: FlowHandle) {

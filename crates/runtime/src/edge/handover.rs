@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::EdgeSockets;
 use super::datagram::DatagramFlowState;
 use super::port_shares::PortSpace;
-use super::stream::{ClosedTransit, StreamState, UrgentOffsets};
+use super::stream::{ClosedTransit, OutOfBandOffsets, StreamState};
 use crate::clock::get_time;
 use crate::handover::Channel;
 
@@ -16,8 +16,8 @@ use crate::handover::Channel;
 struct WorkerState {
     edge: EdgeState,
     streams: Vec<StreamState>,
-    #[serde(default)]
-    urgent_offsets: UrgentOffsets,
+    #[serde(default, rename = "urgent_offsets")]
+    out_of_band_offsets: OutOfBandOffsets,
     #[serde(default)]
     closed_transits: Vec<ClosedTransit>,
     syns: SynTable,
@@ -42,7 +42,7 @@ impl EdgeSockets {
         let state = WorkerState {
             edge: edge.export_state()?,
             streams: self.tcp.streams.export_state(&mut sockets),
-            urgent_offsets: self.tcp.streams.urgent_offsets.clone(),
+            out_of_band_offsets: self.tcp.streams.out_of_band_offsets.clone(),
             closed_transits: self.tcp.streams.transits.list_closed(),
             syns: self.dispatcher.syns.clone(),
             datagram_flows: self.datagrams.export_state(&self.dispatcher.datagrams, &mut sockets),
@@ -63,7 +63,7 @@ impl EdgeSockets {
         for closed in state.closed_transits {
             self.tcp.streams.transits.record_closed(get_time(), closed);
         }
-        self.tcp.streams.urgent_offsets = state.urgent_offsets;
+        self.tcp.streams.out_of_band_offsets = state.out_of_band_offsets;
         self.tcp.streams.import_state(state.streams, &mut sockets)?;
         for flow in state.datagram_flows.iter().filter_map(DatagramFlowState::get_connected_flow) {
             self.udp_ports.add_flow(edge, flow, PortSpace::Udp);

@@ -44,8 +44,8 @@ const TURN_SIZE: usize = 256 << 10;
 const CONFIRM_INTERVALS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(64)];
 /// The most SYN-ACKs that are kept for a connection's first turn. Stray ones fill the table.
 const MAX_SYN_ACKS: usize = 4096;
-/// The most unwritten urgent bytes of a flow. As in TCP, a further one replaces the latest.
-const MAX_URGENT_OFFSETS: usize = 256;
+/// The most unwritten out-of-band bytes of a flow. As in TCP, a further one replaces the latest.
+const MAX_OUT_OF_BAND_OFFSETS: usize = 256;
 
 /// Sets the options of an application connection. Accepted sockets inherit their listener's.
 pub(super) fn configure_stream_socket(socket: &Socket, is_connector: bool) -> io::Result<()> {
@@ -78,9 +78,9 @@ pub(super) fn classify_connect_error(error: &io::Error) -> ResetReason {
     }
 }
 
-/// For each flow, the offsets of the unwritten bytes that are TCP urgent data, in ascending order.
+/// For each flow, the offsets of the unwritten bytes that are TCP out-of-band data, in ascending order.
 /// They can arrive before the flow has its socket.
-pub(super) type UrgentOffsets = FxHashMap<FlowHandle, VecDeque<u64>>;
+pub(super) type OutOfBandOffsets = FxHashMap<FlowHandle, VecDeque<u64>>;
 
 /// All streams of a worker. The queues can hold stale indexes; a spurious turn is harmless.
 pub(super) struct Streams {
@@ -94,7 +94,7 @@ pub(super) struct Streams {
     /// Streams that used up their last turn.
     backlogged: VecDeque<usize>,
     timers: BinaryHeap<Reverse<(Timestamp, usize)>>,
-    pub(super) urgent_offsets: UrgentOffsets,
+    pub(super) out_of_band_offsets: OutOfBandOffsets,
     pub(super) transits: TransitTable,
     pub(super) failover: RouteFailover,
     /// The SYN-ACKs that have passed a TUN device, by their source and destination.
@@ -124,11 +124,11 @@ struct Stream {
     is_readable: bool,
     is_writable: bool,
     has_error: bool,
-    /// Whether a short read can leave input behind: an end of stream, or data after an urgent mark.
+    /// Whether a short read can leave input behind: an end of stream, or data after an out-of-band mark.
     needs_full_drain: bool,
-    /// Whether epoll has reported input without urgent data since the last read.
+    /// Whether epoll has reported input without out-of-band data since the last read.
     is_input_ordinary: bool,
-    /// Whether the flow knows that the next byte to read is urgent.
+    /// Whether the flow knows that the next byte to read is out of band.
     is_mark_reported: bool,
     /// Whether the application's FIN or reset has arrived.
     is_input_closed: bool,
@@ -163,7 +163,7 @@ impl Streams {
             ready: VecDeque::new(),
             backlogged: VecDeque::new(),
             timers: BinaryHeap::new(),
-            urgent_offsets: UrgentOffsets::default(),
+            out_of_band_offsets: OutOfBandOffsets::default(),
             transits: TransitTable::default(),
             failover: RouteFailover::default(),
             syn_acks: FxHashMap::default(),
@@ -232,7 +232,7 @@ impl Streams {
 
     /// Closes a flow's connection: normally after [`FlowEnd::Finished`], otherwise with a reset.
     pub(super) fn close(&mut self, flow: FlowHandle, end: Option<FlowEnd>) {
-        self.urgent_offsets.remove(&flow);
+        self.out_of_band_offsets.remove(&flow);
         let Some(index) = self.indexes.remove(&flow) else { return };
         let stream = self.streams.remove(index);
         if let Some(transit) = stream.transit {
@@ -312,9 +312,9 @@ impl Streams {
         }
     }
 
-    pub(super) fn set_urgent_offset(&mut self, flow: FlowHandle, offset: u64) {
-        let offsets = self.urgent_offsets.entry(flow).or_default();
-        offsets.truncate(MAX_URGENT_OFFSETS - 1);
+    pub(super) fn set_out_of_band_offset(&mut self, flow: FlowHandle, offset: u64) {
+        let offsets = self.out_of_band_offsets.entry(flow).or_default();
+        offsets.truncate(MAX_OUT_OF_BAND_OFFSETS - 1);
         offsets.push_back(offset);
     }
 
@@ -434,13 +434,14 @@ impl Streams {
         {
             stream.receive_buffer.resize(&stream.socket, size);
         }
-        let urgent_offset = self.urgent_offsets.get_mut(&flow).and_then(|offsets| {
+        let out_of_band_offset = self.out_of_band_offsets.get_mut(&flow).and_then(|offsets| {
             while offsets.pop_front_if(|offset| *offset < stream.written).is_some() {}
             offsets.front().copied()
         });
         let confirmation_limit =
             stream.transit.as_ref().map_or(u64::MAX, |it| it.get_confirmation_limit());
-        stream.is_queued = stream.transfer(edge, now, urgent_offset, confirmation_limit, moderator);
+        stream.is_queued =
+            stream.transfer(edge, now, out_of_band_offset, confirmation_limit, moderator);
         if let Some(transit) = &mut stream.transit {
             transit.exchange_aborts(edge, now, flow);
         }

@@ -100,12 +100,12 @@ impl FlowTable {
                 self.handle_window_limit(now, owner, halvings)
             }
             ControlMessage::Urgent { flow, offset } => {
-                self.events.push_back(SessionEvent::Urgent(flow, offset));
+                self.events.push_back(SessionEvent::OutOfBand(flow, offset));
                 self.send_control(ControlMessage::UrgentReceived(flow));
             }
             ControlMessage::UrgentReceived(id) => {
                 if let Some(flow) = self.flows.get_mut(&id) {
-                    flow.window.confirm_urgent_mark();
+                    flow.window.confirm_out_of_band_mark();
                     self.wake_writer(now, id);
                 }
             }

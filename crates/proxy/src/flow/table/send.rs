@@ -51,10 +51,10 @@ impl FlowTable {
     }
 
     /// Makes the next byte urgent. The stream sends no further bytes until the peer knows that.
-    pub fn mark_urgent(&mut self, id: FlowId) {
+    pub fn mark_out_of_band(&mut self, id: FlowId) {
         let id = self.release_opening(id);
         if let Some(flow) = self.flows.get_mut(&id) {
-            flow.window.add_urgent_mark();
+            flow.window.add_out_of_band_mark();
             // The marks are not kept.
             flow.reopening = Reopening::Impossible;
             let offset = flow.stream.send.get_end();

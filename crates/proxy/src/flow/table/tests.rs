@@ -551,7 +551,7 @@ fn writer_beside_idle_streams_or_after_urgent_bytes_continues_in_an_outage() {
         let table = &mut pair.tables[SHOP];
         (0..idle_count).for_each(|_| _ = open_stream(table, 2, Class::Bulk).unwrap());
         let id = open_stream(table, 1, Class::Bulk).unwrap();
-        (0..mark_count).for_each(|_| table.mark_urgent(id));
+        (0..mark_count).for_each(|_| table.mark_out_of_band(id));
         table.is_peer_unreachable = true;
         assert!(write_without_deliveries(&mut pair, id) <= 100);
         let table = &mut pair.tables[SHOP];
@@ -560,7 +560,7 @@ fn writer_beside_idle_streams_or_after_urgent_bytes_continues_in_an_outage() {
         for _ in 0..mark_count {
             table.wake_writer(pair.now, id);
             assert_eq!(table.flows[&id].stream.send.get_unsent_length(), 0);
-            table.flows.get_mut(&id).unwrap().window.confirm_urgent_mark();
+            table.flows.get_mut(&id).unwrap().window.confirm_out_of_band_mark();
         }
         table.wake_writer(pair.now, id);
         assert_eq!(table.flows[&id].stream.send.get_unsent_length(), 128 << 10);

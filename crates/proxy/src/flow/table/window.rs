@@ -41,7 +41,7 @@ const MIN_READ_AHEAD: usize = 128 << 10;
 const SINGLE_PATH_READ_AHEAD: usize = super::coalescing::MAX_DEFERRED_LENGTH + MIN_WRITE;
 /// A blocked writer is woken when it can write this much.
 const MIN_WRITE: usize = 16 << 10;
-/// A stream with this many unconfirmed urgent marks takes no bytes, as each mark is a control message.
+/// A stream with this many unconfirmed out-of-band marks takes no bytes, as each mark is a control message.
 const MAX_PENDING_MARKS: u8 = 16;
 
 /// The most unacknowledged bytes of one stream, and the socket buffer that feeds it.
@@ -115,13 +115,13 @@ impl Window {
         )
     }
 
-    pub(super) fn add_urgent_mark(&mut self) {
+    pub(super) fn add_out_of_band_mark(&mut self) {
         self.pending_mark_count =
             self.pending_mark_count.max(self.is_held.into()).saturating_add(1);
         self.is_held = true;
     }
 
-    pub(super) fn confirm_urgent_mark(&mut self) {
+    pub(super) fn confirm_out_of_band_mark(&mut self) {
         self.pending_mark_count = self.pending_mark_count.saturating_sub(1);
         self.is_held = self.pending_mark_count > 0;
     }

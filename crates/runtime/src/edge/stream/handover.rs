@@ -20,9 +20,9 @@ pub(in crate::edge) struct StreamState {
     has_read_fin: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_written_end: bool,
-    /// The first of its [`UrgentOffsets`](super::UrgentOffsets).
-    #[serde(skip_serializing_if = "Option::is_none")]
-    urgent_offset: Option<u64>,
+    /// The first of its [`OutOfBandOffsets`](super::OutOfBandOffsets).
+    #[serde(rename = "urgent_offset", skip_serializing_if = "Option::is_none")]
+    out_of_band_offset: Option<u64>,
     written: u64,
     confirmed: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -43,7 +43,10 @@ impl Streams {
             has_read_end: stream.has_read_end,
             has_read_fin: stream.has_read_fin,
             has_written_end: stream.has_written_end,
-            urgent_offset: self.urgent_offsets.get(&stream.flow).and_then(|it| it.front().copied()),
+            out_of_band_offset: self
+                .out_of_band_offsets
+                .get(&stream.flow)
+                .and_then(|it| it.front().copied()),
             written: stream.written,
             confirmed: stream.confirmed,
             transit: stream.transit.as_ref().map(|transit| transit.end),
@@ -66,8 +69,8 @@ impl Streams {
             stream.has_read_end = state.has_read_end;
             stream.has_read_fin = state.has_read_fin;
             stream.has_written_end = state.has_written_end;
-            if let Some(offset) = state.urgent_offset {
-                self.urgent_offsets.entry(state.flow).or_insert([offset].into());
+            if let Some(offset) = state.out_of_band_offset {
+                self.out_of_band_offsets.entry(state.flow).or_insert([offset].into());
             }
             stream.written = state.written;
             stream.confirmed = state.confirmed;

@@ -9,7 +9,7 @@ use nestgate_wire::{Class, Timestamp};
 use super::receive_buffer::Read;
 use super::{State, Stream, TURN_SIZE};
 use crate::moderator::WakeupModerator;
-use crate::socket::{get_unread_length, is_at_urgent_mark};
+use crate::socket::{get_unread_length, is_at_out_of_band_mark};
 
 /// A loaded worker reads a slow one-way stream at this interval, so that its bytes cross the hub in
 /// larger batches, or after `BATCHES_PER_READ` batch times if that is longer. Bulk waits twice as long.
@@ -82,16 +82,16 @@ impl Stream {
             && !self.has_read_end
             && (now >= self.read_timer.read_at || self.needs_full_drain)
         {
-            // A read stops before an urgent byte, unless that is its first. The first byte must
+            // A read stops before an out-of-band byte, unless that is its first. The first byte must
             // therefore be in the queue before the test for the mark.
             if !self.is_input_ordinary && !self.is_mark_reported {
                 if !self.is_input_closed && get_unread_length(&self.socket) == 0 {
                     self.is_readable = false;
                     break;
                 }
-                if is_at_urgent_mark(&self.socket) {
+                if is_at_out_of_band_mark(&self.socket) {
                     self.is_mark_reported = true;
-                    edge.mark_urgent(self.flow);
+                    edge.mark_out_of_band(self.flow);
                 }
             }
             let capacity = edge

@@ -27,12 +27,12 @@ impl Stream {
     }
 
     /// Takes one turn. Returns whether another turn could make progress. The byte at
-    /// `urgent_offset` is written as urgent data, and at most `confirmation_limit` bytes are confirmed.
+    /// `out_of_band_offset` is written as out-of-band data, and at most `confirmation_limit` bytes are confirmed.
     pub(super) fn transfer(
         &mut self,
         edge: &mut impl Edge,
         now: Timestamp,
-        urgent_offset: Option<u64>,
+        out_of_band_offset: Option<u64>,
         confirmation_limit: u64,
         moderator: &mut WakeupModerator,
     ) -> bool {
@@ -42,7 +42,7 @@ impl Stream {
             State::Established if self.has_error => {
                 self.state = State::Failed { is_end_reliable: true };
             }
-            State::Established => match self.write_to_application(edge, urgent_offset) {
+            State::Established => match self.write_to_application(edge, out_of_band_offset) {
                 Ok(has_more) => has_more_output = has_more,
                 Err(error) => self.record_error(&error),
             },
@@ -81,7 +81,7 @@ impl Stream {
     fn write_to_application(
         &mut self,
         edge: &mut impl Edge,
-        urgent_offset: Option<u64>,
+        out_of_band_offset: Option<u64>,
     ) -> io::Result<bool> {
         if self.has_written_end {
             return Ok(false);
@@ -90,7 +90,7 @@ impl Stream {
         let (is_finished, remaining) = (view.finished, view.get_length());
         if remaining > 0 && self.is_writable {
             let (mut max_length, flags) =
-                match urgent_offset.and_then(|offset| offset.checked_sub(self.written)) {
+                match out_of_band_offset.and_then(|offset| offset.checked_sub(self.written)) {
                     Some(0) => (1, libc::MSG_OOB),
                     distance => (distance.unwrap_or(u64::MAX).min(TURN_SIZE as u64) as usize, 0),
                 };
