@@ -19,8 +19,8 @@ pub use first_fragments::FirstFragments;
 pub use fragments::{EarlyFragments, FragmentTable};
 pub use handle::{FlowHandle, HandleMap};
 pub use packet::{
-    IcmpError, PacketHeaders, PacketKind, Segment, build_unreachable_error, is_unreachable_error,
-    parse_source_address, reverse_tuple,
+    IcmpError, MIN_IPV6_MTU, PacketHeaders, PacketKind, Segment, build_unreachable_error,
+    is_unreachable_error, parse_source_address, reverse_tuple,
 };
 pub use table::{
     AllowedPacket, Carrier, Direction, FlowEvent, FlowEventKind, FlowTable, FlowTableState,

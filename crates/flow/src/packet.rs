@@ -17,7 +17,8 @@ const TCP_ACK: u8 = 0x10;
 /// The bytes that an ICMP error quotes: IPv6 and UDP headers, and 64 bytes of payload.
 const QUOTE_LENGTH: usize = 112;
 const ERROR_HOP_LIMIT: u8 = 64;
-const MIN_IPV6_MTU: u32 = 1280;
+/// Every IPv6 link carries packets of this many bytes (RFC 8200).
+pub const MIN_IPV6_MTU: u32 = 1280;
 
 /// What identifies the flow of an IP packet.
 ///

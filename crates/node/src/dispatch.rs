@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nestgate_flow::{
-    DatagramFlow, DatagramTable, FirstFragments, HandshakePacket, IcmpError, Reassembler, Route,
-    SynAck, build_udp_packet, fragment_udp_packet, reverse_tuple,
+    DatagramFlow, DatagramTable, FirstFragments, HandshakePacket, IcmpError, MIN_IPV6_MTU,
+    Reassembler, Route, SynAck, build_udp_packet, fragment_udp_packet, reverse_tuple,
 };
 use nestgate_policy::{PortRange, Protocol, Roster};
 use nestgate_proxy::{ROUTED_MTU, SegmentLayout, complete_checksum};
@@ -150,6 +150,7 @@ struct Packet<'a> {
     headers: PacketHeaders,
     received_at: Timestamp,
     origin: Origin,
+    is_reassembled: bool,
 }
 
 impl Packet<'_> {
@@ -318,7 +319,7 @@ impl Dispatcher {
         };
         let (now, Some(headers)) = (host.get_time(), PacketHeaders::parse(bytes)) else { return 0 };
         if edge.has_routed_flow(now, &headers) {
-            let packet = Packet { bytes, headers, received_at, origin };
+            let packet = Packet { bytes, headers, received_at, origin, is_reassembled: false };
             let is_sent = (layout.is_tcp || self.datagrams.find_flow(headers.tuple).is_none())
                 && !self.is_stream_packet(edge, host, &headers)
                 && !self.pass_to_pool(edge, host, &packet, false, true)
@@ -456,15 +457,16 @@ impl Dispatcher {
         if let Some(mtu) = headers.parse_datagram_mtu(bytes) {
             self.datagrams.reduce_path_mtu(headers.tuple, mtu);
         }
-        let packet = Packet { bytes, headers, received_at, origin };
+        let mut packet = Packet { bytes, headers, received_at, origin, is_reassembled: false };
         // The sender could not know whether a datagram flow here needs it whole. A fragment that
         // was only held must follow the others, which may have found the owner without a wait.
+        let whole;
         if packet.get_hop().sender.is_some() && headers.is_udp_fragment() {
-            if let Some(whole) = self.reassembler.add_fragment(&headers, bytes) {
-                self.dispatch_packet(edge, host, &whole, received_at, origin);
-            }
-            return;
+            whole = self.reassembler.add_fragment(&headers, bytes).unwrap_or_default();
+            let Some(headers) = PacketHeaders::parse(&whole) else { return };
+            packet = Packet { bytes: &whole, headers, is_reassembled: true, ..packet };
         }
+        let Packet { bytes, headers, .. } = packet;
         self.first_fragments.record_packet(&headers, bytes);
         let error = match self.carry_packet(edge, host, &packet) {
             // A drop from a full queue of routed packets is the congestion signal.
@@ -581,10 +583,12 @@ impl Dispatcher {
                 .for_each(|it| it.record_first_arrival(received_at));
             return self.send_datagram(edge, now, flow, packet, payload);
         }
-        if bytes.len() <= ROUTED_MTU {
+        // No router fragments IPv6, and the sender's own fragments can have had any size.
+        let mtu = if headers.tuple.source.is_ipv6() { MIN_IPV6_MTU as usize } else { ROUTED_MTU };
+        if bytes.len() <= if packet.is_reassembled { mtu } else { ROUTED_MTU } {
             return edge.send_ip_packet(now, bytes);
         }
-        let fragments = fragment_udp_packet(bytes, ROUTED_MTU, self.rng.random());
+        let fragments = fragment_udp_packet(bytes, mtu, self.rng.random());
         fragments.ok_or(Refusal::Denied)?.iter().try_for_each(|it| edge.send_ip_packet(now, it))
     }
 
