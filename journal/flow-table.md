@@ -5,7 +5,7 @@ shop's identifier for it with a cryptographic hash. Under 2,000 rules, routed TC
 decides which connector owns a packet was in the runtime, so the simulator ran neither pools nor routed packets.
 
 **Two aims are missed.** A voice datagram's time in user space was to halve, and fell by a seventh or less. The result was to be
-less code, and is about 730 lines more in the gateways' crates, without comments and tests.
+less code, and is about 750 lines more in the gateways' crates, without comments and tests.
 
 All figures are from namespaces on one machine (EPYC, no link-time optimization, compilers on the other cores), unless marked as simulated.
 
@@ -69,8 +69,9 @@ to the key. The rest is flat: no function exceeds 4% of the user time.
 Prefetching all of a session's lines at the start of each datagram, with a hint that works on this processor, only moved the
 stalls into the prefetching function, because a batch has one or two datagrams to overlap. It was not kept.
 
-Left to try: two datagrams of one session in a batch enter the fair queue and allocate, which is up to 13% of user space in `voice`
-and rare in `fleet`. A single call allocates nothing.
+Two datagrams of one session in a batch used to enter the fair queue, and to allocate. Calls now wait in a short list while each
+has one datagram, and reuse their buffers. In `voice`, the queue and the allocator fell from 0.7 to 1.0 millicores a shop to 0.1 or 0.2.
+That build also has the other changes of its time, and the host withheld CPU time in those runs, so their totals show nothing.
 
 ## The simulator
 

@@ -3,8 +3,8 @@
 Trigger: the shop's LAN has MTU 1,280, and a server's routed datagrams of 3,000 bytes enter the
 connector that does not own the shop. CONTROL=1 routes them to the owner.
 Expected: they arrive once the server has learned the MTU.
-Failure: the owner reassembles the passed fragments and cuts new ones of 1,400 bytes, so each draws a
-packet-too-big error, whatever size the server uses.
+Failure: the owner reassembles the passed fragments and cuts new ones of 1,400 bytes, so each
+draws a packet-too-big error, whatever size the server uses.
 """
 
 import contextlib
