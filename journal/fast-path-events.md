@@ -90,7 +90,8 @@ The mixes `connections` and `uneven` were not compared.
 - **A deferred stream can always wait.** One with a full window cannot add bytes, and would have sent one window in 0.5 s. It now leaves at once.
 - **The longer packets and waits would explain a low goodput in overload.** Simulated with 40 shops of the fleet's mix and a connector of speed 0.2,
   `dfc8eb11` carries 203 Mbit/s, and 205 with changes 1 to 4. With the other changes up to `74710894` it carries 106, and 93 with 2 and 5 switched off.
-  That cause is open.
+  The load has two stable states, and `dfc8eb11` is in the low one with other seeds. Still, four seeds of four gave 200 to 205 with changes 1 to 4,
+  and 100 to 106 afterwards. That difference is unexplained.
 
 ## What stands in the way
 
