@@ -127,12 +127,14 @@ shared its machine. A hosted shop does not see the first 30 ms of its own pauses
 In namespaces, with one of three cells frozen for half of the time, that gave 3 hub changes instead of 37. But the tail's goodput was 63 and 29% instead of 77 and 61%, and the longest stall
 3.6 s instead of 2.5. That is one run each, of builds that differ in other commits too, so staying may have a cost.
 
-With 199 shops on one overloaded connector, ignoring the backlog of pauses costs nothing: 1,686 and 1,707 Mbit/s, against 1,553 without it (namespaces).
+With 199 shops on one overloaded connector, ignoring the backlog of pauses costs nothing: 1,686 and 1,707 Mbit/s, against 1,553 and 1,477 without it (namespaces).
 
 ## Open
 
 - `traps/cross-traffic-both-ways` has 2,100 to 3,500 kbit/s on most seeds, before and after, but two builds gave 1,905 and 1,153 on the file's seed, against a limit of 2,000.
-  The Cubic flows' queue then passes for a longer route for 14 s, because it falls by under 8%.
+  The Cubic flows' queue then passes for a longer route for 14 s, because it falls by under 8%. A threshold of 5% gave 1,862, and was not committed.
+- A connector that has once been saturated can stay in a cycle: a wait of 0.1 s resets video to its minimum every 1.7 s. With 40 shops of the fleet's mix and `cpu_speed` 0.2, it then carries
+  about 100 Mbit/s instead of 200 (simulated). The code before these changes did so on four of six seeds, and this code on all six.
 
 - A frozen site still costs new connections 2.2 s: the pool waits 1 s to tell it from a pause, the routes 0.5 s, and the SYN for its next retransmission. Leases replace that wait.
 - A shop with little traffic learns of its hub's pauses only when one hits a packet, so the first long one can move it to another site for up to a minute: up to 5 of 12
