@@ -18,7 +18,7 @@ use std::time::Duration;
 use nestgate_wire::{SpareCapacity, Timestamp};
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::confirmation::{UnconfirmedPackets, is_udp};
+pub(crate) use self::confirmation::{UnconfirmedPackets, is_udp, iter_numbers};
 pub use self::offload::{MAX_GSO_SEGMENTS, SegmentLayout, complete_checksum};
 use self::queued_packet::QueuedPacket;
 use self::spacing::BatchSpacing;
@@ -131,7 +131,7 @@ impl RoutedQueue {
         self.byte_count == 0
     }
 
-    /// Queues a valid IP packet of the flow with `flow_hash`. Returns the packets that this drops.
+    /// Queues a valid IP packet of the flow with `flow_hash`. Returns the start of each segment that this drops.
     pub fn push(&mut self, now: Timestamp, flow_hash: u64, packet: &[u8]) -> Vec<Vec<u8>> {
         self.push_segments(now, flow_hash, packet, None)
     }
@@ -207,8 +207,12 @@ impl RoutedQueue {
         self.extract_packets(|queued_at, _| is_expired(queued_at))
     }
 
-    pub(crate) fn iter_packets(&self) -> impl Iterator<Item = &[u8]> {
-        self.flows.values().flat_map(|flow| flow.packets.iter().map(|packet| &packet.bytes[..]))
+    /// The start of each waiting segment.
+    pub(crate) fn list_quotes(&self) -> Vec<Vec<u8>> {
+        let mut quotes = Vec::new();
+        let packets = self.flows.values().flat_map(|flow| &flow.packets);
+        packets.for_each(|packet| packet.append_quotes(&mut quotes));
+        quotes
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
@@ -227,7 +231,7 @@ impl RoutedQueue {
         self.sparse.release_spare_capacity();
     }
 
-    /// Returns the packets that this drops.
+    /// Returns the start of each segment that this drops.
     pub(crate) fn shorten_longest_flow(&mut self) -> Vec<Vec<u8>> {
         let Some(longest) = self.flows.values_mut().max_by_key(|flow| flow.byte_count) else {
             return Vec::new();
@@ -241,7 +245,7 @@ impl RoutedQueue {
             longest.byte_count -= packet.get_length();
             self.byte_count -= packet.get_length();
             self.drop_count += packet.count_segments() as u64;
-            dropped.push(packet.bytes);
+            packet.append_quotes(&mut dropped);
         }
         dropped
     }
@@ -368,7 +372,7 @@ impl RoutedQueue {
             Verdict::Expire => {
                 length = queued_length;
                 self.drop_count += packet.count_segments() as u64;
-                dropped.push(std::mem::take(&mut packet.bytes));
+                packet.append_quotes(dropped);
             }
         }
         if popped.is_none() {

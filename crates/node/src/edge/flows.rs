@@ -277,7 +277,7 @@ impl<State> SessionTable<State> {
             },
             SessionEvent::Routed { packet, segment_size } => Event::IpPacket {
                 segment_size,
-                is_reply: self.accept_ip_packet(index, &packet)?.is_reply,
+                is_reply: self.accept_ip_packet(index, &packet, segment_size)?.is_reply,
                 packet,
             },
             SessionEvent::RoutedOpened(opening) => {

@@ -7,7 +7,7 @@ use nestgate_flow::{
     build_unreachable_error, parse_source_address, reverse_tuple,
 };
 use nestgate_policy::{Decision, Protocol};
-use nestgate_proxy::{FlowProfile, Side};
+use nestgate_proxy::{FlowProfile, SegmentLayout, Side};
 use nestgate_wire::{Class, FlowTuple, GatewayId, Timestamp, Transport};
 
 use super::SessionTable;
@@ -124,7 +124,7 @@ impl<State> SessionTable<State> {
         index: usize,
         allowed: &AllowedPacket,
         packet: &[u8],
-        layout: Option<crate::SegmentLayout>,
+        layout: Option<SegmentLayout>,
     ) -> Result<(), Refusal> {
         if allowed.is_realtime() {
             return Err(Refusal::NeedsFlow);
@@ -152,7 +152,12 @@ impl<State> SessionTable<State> {
     }
 
     /// The key of a packet that the session at `index` has received, if the policy allows it.
-    pub(super) fn accept_ip_packet(&mut self, index: usize, packet: &[u8]) -> Option<FlowKey> {
+    pub(super) fn accept_ip_packet(
+        &mut self,
+        index: usize,
+        packet: &[u8],
+        segment_size: u16,
+    ) -> Option<FlowKey> {
         let peer = &mut self.peers[index];
         let now = peer.session.get_receive_time();
         let Some(headers) = self.flow_table.fragments.parse_packet(Some(peer.id), packet) else {
@@ -171,7 +176,14 @@ impl<State> SessionTable<State> {
         }
         if let Some(allowed) = self.classify_packet(now, index, &headers, false) {
             if allowed.is_realtime() && self.is_bypass_refused(now, index, &allowed) {
-                self.send_error(now, index, &headers, packet, IcmpError::HostUnreachable);
+                self.refuse_segments(
+                    now,
+                    index,
+                    &headers,
+                    packet,
+                    segment_size,
+                    IcmpError::HostUnreachable,
+                );
                 return None;
             }
             if self.admit_packet(now, index, &allowed, packet).is_some() {
@@ -188,7 +200,7 @@ impl<State> SessionTable<State> {
             (Side::Shop, false) if headers.protocol != Protocol::TCP => IcmpError::HostUnreachable,
             _ => return None,
         };
-        self.send_error(now, index, &headers, packet, code);
+        self.refuse_segments(now, index, &headers, packet, segment_size, code);
         None
     }
 
@@ -210,6 +222,25 @@ impl<State> SessionTable<State> {
             self.events.push_back(Event::DatagramFlowNeeded(request));
         }
         is_refused
+    }
+
+    /// Like [`send_error`](Self::send_error), with one error for each datagram of a GSO packet.
+    fn refuse_segments(
+        &mut self,
+        now: Timestamp,
+        index: usize,
+        headers: &PacketHeaders,
+        packet: &[u8],
+        segment_size: u16,
+        code: IcmpError,
+    ) {
+        let layout = SegmentLayout::parse(packet, segment_size);
+        let Some(layout) = layout.filter(|it| segment_size != 0 && !it.is_tcp) else {
+            return self.send_error(now, index, headers, packet, code);
+        };
+        for quote in layout.iter_quotes(packet, 0) {
+            self.send_error(now, index, headers, &quote, code);
+        }
     }
 
     /// Answers a packet of the far gateway. The errors share one flow queue of the lowest class that

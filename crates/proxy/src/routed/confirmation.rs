@@ -8,21 +8,21 @@ use std::time::Duration;
 use nestgate_wire::{Class, SpareCapacity, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Fragment, IPV6_FRAGMENT_HEADER, is_ipv4, parse_fragment};
+use super::{Fragment, IPV6_FRAGMENT_HEADER, SegmentLayout, is_ipv4, parse_fragment};
 use crate::event::SessionEvent;
 use crate::message::DatagramReceipt;
 use crate::quic::recovery::LengthLimit;
 
 /// A packet counts as lost without a receipt after one RTT and this time, which covers three reports.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The most unconfirmed packets of a class. Further ones are not followed.
+/// From this many unconfirmed datagrams in a class, further packets are not followed.
 const MAX_UNCONFIRMED_COUNT: usize = 1 << 16;
 /// A packet's number has its class above this many bits of a counter, and so takes three bytes. The
 /// classes count apart because their paths can differ, which would split the ranges of the receipts.
 const COUNTER_BITS: u32 = 18;
 const COUNTER_MASK: u32 = (1 << COUNTER_BITS) - 1;
 /// The bytes that an ICMP error quotes: IPv6, fragment and UDP headers, and 64 bytes of payload.
-const QUOTE_LENGTH: usize = 120;
+pub(super) const QUOTE_LENGTH: usize = 120;
 /// The most datagrams whose fragments can leave interleaved and still be followed.
 const MAX_FRAGMENTED_COUNT: usize = 16;
 const PROTOCOL_UDP: u8 = 17;
@@ -69,7 +69,25 @@ impl UnconfirmedPackets {
         packet: &[u8],
     ) -> u32 {
         let Some(quote) = self.build_quote(packet) else { return 0 };
-        self.add_packet(class, SentPacket { quote, lost_at: now + rtt + RECEIPT_TIMEOUT })
+        self.add_packets(class, [quote], now + rtt + RECEIPT_TIMEOUT)
+    }
+
+    /// Like [`record_packet`](Self::record_packet), for a packet of a batch. Each datagram of a GSO
+    /// packet takes a number, and the result is the first.
+    pub(crate) fn record_segments(
+        &mut self,
+        now: Timestamp,
+        class: Class,
+        rtt: Duration,
+        packet: &[u8],
+        segment_size: u16,
+    ) -> u32 {
+        match parse_udp_layout(packet, segment_size) {
+            Some(it) => {
+                self.add_packets(class, it.iter_quotes(packet, 0), now + rtt + RECEIPT_TIMEOUT)
+            }
+            None => self.record_packet(now, class, rtt, packet),
+        }
     }
 
     /// Follows a batch of `length` bytes by its last packet, which has `number` so far. Returns the
@@ -83,8 +101,7 @@ impl UnconfirmedPackets {
         length: usize,
     ) -> u32 {
         if number == 0 {
-            let lost_at = now + rtt + RECEIPT_TIMEOUT;
-            number = self.add_packet(class, SentPacket { quote: Vec::new(), lost_at });
+            number = self.add_packets(class, [Vec::new()], now + rtt + RECEIPT_TIMEOUT);
         }
         let batch = (number != 0).then_some((number & COUNTER_MASK, length));
         self.classes[class as usize].batches.extend(batch);
@@ -102,13 +119,19 @@ impl UnconfirmedPackets {
         self.length_limit.get_max_length()
     }
 
-    fn add_packet(&mut self, class: Class, packet: SentPacket) -> u32 {
+    /// Follows all of `quotes` or none. Returns the number of the first.
+    fn add_packets(
+        &mut self,
+        class: Class,
+        quotes: impl IntoIterator<Item = Vec<u8>>,
+        lost_at: Timestamp,
+    ) -> u32 {
         let ClassPackets { packets, first_counter, .. } = &mut self.classes[class as usize];
         if packets.len() >= MAX_UNCONFIRMED_COUNT {
             return 0;
         }
         let counter = (*first_counter + packets.len() as u32) & COUNTER_MASK;
-        packets.push_back(Some(packet));
+        packets.extend(quotes.into_iter().map(|quote| Some(SentPacket { quote, lost_at })));
         (class as u32 + 1) << COUNTER_BITS | counter
     }
 
@@ -219,6 +242,23 @@ impl ClassPackets {
     }
 }
 
+/// The numbers that a receipt confirms for a received `packet` whose header has `first_number`.
+pub(crate) fn iter_numbers(
+    first_number: u32,
+    packet: &[u8],
+    segment_size: u16,
+) -> impl Iterator<Item = u32> + use<> {
+    let count = parse_udp_layout(packet, segment_size)
+        .map_or(1, |layout| layout.count_segments(packet.len() - layout.header_length));
+    (0..count as u32)
+        .map(move |it| first_number & !COUNTER_MASK | first_number.wrapping_add(it) & COUNTER_MASK)
+}
+
+/// `None` unless `packet` is a GSO packet of UDP.
+fn parse_udp_layout(packet: &[u8], segment_size: u16) -> Option<SegmentLayout> {
+    (segment_size != 0 && is_udp(packet)).then(|| SegmentLayout::parse(packet, segment_size))?
+}
+
 /// IPv6 extension headers other than the fragment header hide the protocol.
 pub(crate) fn is_udp(packet: &[u8]) -> bool {
     let protocol_index = match packet.get(6) {
@@ -271,6 +311,23 @@ mod tests {
             assert_eq!(list_lost_labels(&mut sent), [2, 4]);
             confirm_range(&mut sent, 0, u64::MAX);
         }
+    }
+
+    #[test]
+    fn each_datagram_of_a_gso_packet_is_confirmed_or_lost_also_when_the_counter_wraps() {
+        let mut sent = UnconfirmedPackets::default();
+        sent.classes[Class::Bulk as usize].first_counter = COUNTER_MASK - 4;
+        for (labels, is_received) in [([1, 2, 3], false), ([4, 5, 6], true), ([7, 8, 9], false)] {
+            let mut packet = Vec::new();
+            let builder = etherparse::PacketBuilder::ipv4([1; 4], [2; 4], 64).udp(1, 2);
+            builder.write(&mut packet, &labels).unwrap();
+            let first =
+                sent.record_segments(Timestamp::ZERO, Class::Bulk, Duration::ZERO, &packet, 1);
+            for number in iter_numbers(first, &packet, 1).filter(|_| is_received) {
+                confirm_range(&mut sent, number.into(), 1);
+            }
+        }
+        assert_eq!(list_lost_labels(&mut sent), [1, 2, 3, 7, 8, 9]);
     }
 
     #[test]

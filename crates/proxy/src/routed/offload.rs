@@ -12,6 +12,8 @@ use etherparse::{IpNumber, IpSlice, Ipv6Header, TcpSlice, UdpHeader, UdpSlice};
 /// The most segments in a packet from a peer or to a TUN device: Linux 6.2's limit for UDP.
 pub const MAX_GSO_SEGMENTS: usize = 64;
 
+/// The bytes of a segment's payload that an ICMP error quotes.
+const QUOTED_PAYLOAD_LENGTH: usize = 64;
 const TCP_SEQUENCE_OFFSET: usize = 4;
 const TCP_FLAGS_OFFSET: usize = 13;
 const TCP_FIN: u8 = 0x01;
@@ -127,6 +129,21 @@ impl SegmentLayout {
             let mut segment = Vec::new();
             self.write_segments(packet, start..end.min(start + self.segment_size), &mut segment);
             segment
+        })
+    }
+
+    /// What an ICMP error about each segment quotes, from the one at `payload_offset`: the headers
+    /// with that segment's lengths, and the start of its payload.
+    pub fn iter_quotes(
+        self,
+        packet: &[u8],
+        payload_offset: usize,
+    ) -> impl Iterator<Item = Vec<u8>> {
+        let (header, payload) = packet.split_at(self.header_length);
+        payload[payload_offset..].chunks(self.segment_size).map(move |segment| {
+            let mut quote = [header, &segment[..segment.len().min(QUOTED_PAYLOAD_LENGTH)]].concat();
+            self.set_payload_length(&mut quote, segment.len());
+            quote
         })
     }
 

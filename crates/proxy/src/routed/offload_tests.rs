@@ -1,7 +1,7 @@
 //! GSO packets in queues and batches.
 
 use bytes::Bytes;
-use etherparse::PacketBuilder;
+use etherparse::{IpHeaders, Ipv4Header, PacketBuilder};
 
 use super::batch::{ENTRY_HEADER_LENGTH, split_entry, write_entry_header};
 use super::*;
@@ -79,6 +79,38 @@ fn extraction_returns_the_remaining_segments_as_ordinary_packets() {
     let expected = Vec::from_iter(layout.unwrap().split_packet(&packet, 0).skip(1));
     assert_eq!(queue.extract_packets(|_, _| true), expected);
     assert!(queue.is_empty());
+}
+
+#[test]
+fn expiry_overflow_and_handover_quote_each_remaining_segment() {
+    let operations: [fn(&mut RoutedQueue) -> _; 3] =
+        [|it| drain_queue(it, 600, 1, 0).1, |it| it.shorten_longest_flow(), |it| it.list_quotes()];
+    for list_quotes in operations {
+        let (mut queue, (packet, layout)) = (RoutedQueue::default(), build_packet(4, 0));
+        queue.push_segments(Timestamp::ZERO, 1, &packet, layout);
+        queue.pop_with_sojourn(Timestamp::ZERO, Duration::ZERO);
+        let quotes = list_quotes(&mut queue);
+        let payloads = Vec::from_iter(quotes.iter().map(|quote| &quote[28..]));
+        assert_eq!(payloads, [[1; 64], [2; 64], [3; 64]]);
+        assert!(quotes.iter().all(|quote| quote[24..26] == (8 + SEGMENT_SIZE).to_be_bytes()));
+    }
+}
+
+#[test]
+fn oversized_tcp_packet_is_split_with_its_fin_at_the_end() {
+    let build_segment = |identification: u16, sequence_number, payload: &[u8], has_fin| {
+        let (source, destination) = ([10, 0, 0, 1], [10, 1, 0, 1]);
+        let header = Ipv4Header { identification, source, destination, ..Ipv4Header::default() };
+        let builder = PacketBuilder::ip(IpHeaders::Ipv4(header, Default::default()));
+        let (builder, mut packet) = (builder.tcp(1, 2, sequence_number, 100).ack(9), Vec::new());
+        if has_fin { builder.fin() } else { builder }.write(&mut packet, payload).unwrap();
+        packet
+    };
+    let packet = build_segment(0, u32::MAX, b"abcde", true);
+    let segments = SegmentLayout::parse_oversized(&packet, 43).unwrap().split_packet(&packet, 0);
+    let expected = [build_segment(0, u32::MAX, b"abc", false), build_segment(1, 2, b"de", true)];
+    assert_eq!(Vec::from_iter(segments), expected);
+    assert_eq!(SegmentLayout::parse_oversized(&packet, 40), None);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use nestgate_wire::Timestamp;
 
+use super::confirmation::QUOTE_LENGTH;
 use super::{MAX_GSO_SEGMENTS, SegmentLayout};
 
 pub(super) struct QueuedPacket {
@@ -55,6 +56,14 @@ impl QueuedPacket {
         let start = *payload_offset;
         *payload_offset += length - layout.header_length;
         layout.write_segments(&self.bytes, start..*payload_offset, output)
+    }
+
+    /// Appends the start of each remaining segment.
+    pub(super) fn append_quotes(&self, quotes: &mut Vec<Vec<u8>>) {
+        match &self.gso {
+            Some(gso) => quotes.extend(gso.layout.iter_quotes(&self.bytes, gso.payload_offset)),
+            None => quotes.push(self.bytes[..self.bytes.len().min(QUOTE_LENGTH)].to_vec()),
+        }
     }
 
     /// Appends what remains as ordinary packets.

@@ -16,6 +16,8 @@ use crate::routed::{PopLimits, ROUTED_MTU, is_udp};
 
 /// The fewest segments for which packets are batched. Below that, a batch saves nothing.
 const MIN_BATCH_SEGMENTS: usize = 4;
+/// The least capacity of a batch. With a small MTU, that many segments do not hold one routed packet.
+const MIN_BATCH_CAPACITY: usize = 2 * ROUTED_MTU;
 /// What a batch leaves free for an ACK frame.
 const ACK_RESERVE: usize = 24;
 
@@ -51,9 +53,9 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         };
         let (rtt, mut bytes) = (self.get_base_rtt(path), 0);
         while bytes < min_bytes && self.has_routed_packets(path, class) {
-            let segment_count = self.compute_batch_segments(path, min_bytes - bytes);
-            let sent_bytes = if segment_count >= MIN_BATCH_SEGMENTS {
-                self.send_routed_batch(path, class, segment_count)
+            let capacity = self.compute_batch_capacity(path, min_bytes - bytes);
+            let sent_bytes = if let Some(capacity) = capacity {
+                self.send_routed_batch(path, class, capacity)
             } else {
                 let (mut packet, mut dropped) = (Vec::new(), Vec::new());
                 let limits = PopLimits::for_single_packet(rtt);
@@ -104,29 +106,26 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
         Duration::from_secs_f32(rtts[0].max(rtts[1]))
     }
 
-    /// The most segments of a batch, if the pacer lets `byte_count` bytes leave now. No batch waits
-    /// for the pacer, so it delays no other packet for longer than single packets would.
-    fn compute_batch_segments(&self, path: usize, byte_count: usize) -> usize {
+    /// The most bytes of a batch, if the pacer lets `byte_count` bytes leave now; `None` if packets
+    /// leave singly. No batch waits for the pacer, so it delays no other packet for longer than those would.
+    fn compute_batch_capacity(&self, path: usize, byte_count: usize) -> Option<usize> {
         if !self.unconfirmed_routed.is_batch_accepted {
-            return 0;
+            return None;
         }
         let size = self.get_packet_size(path).min(ROUTED_MTU);
         let byte_count =
             (byte_count + size / 2).min(self.unconfirmed_routed.get_max_batch_length());
-        compute_segment_count(byte_count as f64, self.paths[path].controller.signal.loss, size)
+        let loss = self.paths[path].controller.signal.loss;
+        let segment_count = compute_segment_count(byte_count as f64, loss, size);
+        let capacity = (segment_count * (self.get_packet_size(path) + 1 - TRAILER_LENGTH))
+            .saturating_sub(1 + DATAGRAM_OVERHEAD + ACK_RESERVE);
+        (segment_count >= MIN_BATCH_SEGMENTS && capacity >= MIN_BATCH_CAPACITY).then_some(capacity)
     }
 
-    /// Sends one QUIC packet of at most `segment_count` segments. Returns like
+    /// Sends one QUIC packet with at most `capacity` bytes of a batch. Returns like
     /// [`send_routed_packet`](Self::send_routed_packet).
-    fn send_routed_batch(
-        &mut self,
-        path: usize,
-        class: Class,
-        segment_count: usize,
-    ) -> Option<usize> {
+    fn send_routed_batch(&mut self, path: usize, class: Class, capacity: usize) -> Option<usize> {
         let segment_size = self.get_packet_size(path) + 1;
-        let capacity =
-            segment_count * (segment_size - TRAILER_LENGTH) - 1 - DATAGRAM_OVERHEAD - ACK_RESERVE;
         let (rtt, receipt_rtt) = (self.get_base_rtt(path), self.get_receipt_rtt(path));
         let (queue, unconfirmed) =
             (&mut self.routed[class as usize], &mut *self.unconfirmed_routed);
@@ -148,7 +147,13 @@ impl<Emit: FnMut(InnerPacket<'_>)> Scheduler<'_, Emit> {
                 self.flows.events.extend(unconfirmed.build_refusals(dropped));
                 return self.send_routed_packet(path, class, packet);
             }
-            let number = unconfirmed.record_packet(self.now, class, receipt_rtt, packet);
+            let number = unconfirmed.record_segments(
+                self.now,
+                class,
+                receipt_rtt,
+                packet,
+                popped.segment_size,
+            );
             write_entry_header(&mut frame[start..], number, popped.segment_size);
             last_entry = Some((start, number, popped.segment_size));
         }

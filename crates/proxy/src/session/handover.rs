@@ -53,8 +53,8 @@ impl Session {
         self.copies.withdraw_direct_control(&mut self.flows);
         let mut unconfirmed_routed = self.unconfirmed_routed.clone();
         for (class, queue) in Class::ALL.into_iter().zip(&self.routed) {
-            for packet in queue.iter_packets() {
-                unconfirmed_routed.record_packet(Timestamp::ZERO, class, Duration::ZERO, packet);
+            for quote in queue.list_quotes() {
+                unconfirmed_routed.record_packet(Timestamp::ZERO, class, Duration::ZERO, &quote);
             }
         }
         SessionState {

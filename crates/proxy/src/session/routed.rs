@@ -12,7 +12,7 @@ use crate::event::SessionEvent;
 use crate::flow_descriptor::RoutedOpening;
 use crate::message::ControlMessage;
 use crate::routed::batch::{BatchEntry, split_entry};
-use crate::routed::{ROUTED_MTU, RoutedQueue, SegmentLayout};
+use crate::routed::{ROUTED_MTU, RoutedQueue, SegmentLayout, iter_numbers};
 
 /// The longest ICMP error on the control flow. A gateway's own errors are shorter.
 const MAX_ERROR_LENGTH: usize = 576;
@@ -65,8 +65,10 @@ impl Session {
 
     pub(super) fn receive_routed(&mut self, number: u32, packet: Bytes, segment_size: u16) {
         if number != 0 {
-            self.peer.routed_receipts.record(number.into(), false);
-            self.add_error_credit();
+            for number in iter_numbers(number, &packet, segment_size) {
+                self.peer.routed_receipts.record(number.into(), false);
+                self.add_error_credit();
+            }
         }
         self.flows.events.push_back(SessionEvent::Routed { packet, segment_size });
     }
