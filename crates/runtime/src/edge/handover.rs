@@ -38,6 +38,7 @@ impl EdgeSockets {
         self.tcp.start_pending_connections(edge);
         // A successor of another release may not read them, and keeps the kernel's rules at first.
         self.datagrams.enable_video_sockets(false);
+        self.datagrams.refuse_queued_video(&self.raw);
         let mut sockets = Vec::new();
         let state = WorkerState {
             edge: edge.export_state()?,
@@ -56,6 +57,8 @@ impl EdgeSockets {
         channel: &Channel,
     ) -> anyhow::Result<()> {
         let (mut state, sockets) = channel.receive_message::<WorkerState>()?;
+        // Release 0.2.1 leaves them queued.
+        self.datagrams.refuse_queued_video(&self.raw);
         let mut sockets = sockets.into_iter();
         state.edge.roster.clone_from(&self.dispatcher.roster);
         edge.import_state(get_time(), state.edge)?;

@@ -2,6 +2,7 @@
 
 use nestgate_node::Edge;
 use nestgate_node::dispatch::{Arrival, ArrivalSocket, Dispatcher};
+use nestgate_wire::packet::Priority;
 use nestgate_wire::{FlowTuple, Timestamp};
 
 use super::Datagrams;
@@ -9,7 +10,7 @@ use crate::clock::get_time;
 use crate::edge::raw::RawSockets;
 use crate::socket::{ReceiveBatch, to_ip_address};
 
-/// The most datagrams that an exiting worker reads from one socket. It exceeds a full buffer.
+/// The most datagrams that a worker refuses from one socket at once. It exceeds a full buffer.
 const MAX_FINAL_READ_COUNT: usize = 1 << 14;
 
 impl Datagrams {
@@ -64,17 +65,27 @@ impl Datagrams {
     /// Refuses all queued and further datagrams, because the process exits.
     pub(in crate::edge) fn refuse_input(&self, raw: &RawSockets) {
         self.sockets.iter().for_each(|(_, socket)| socket.close_input());
-        let mut batch = ReceiveBatch::new(1);
-        for (_, socket) in &self.sockets {
-            for _ in 0..MAX_FINAL_READ_COUNT {
-                if !batch.receive(&socket.socket, usize::MAX) {
-                    break;
-                }
-                for (received, payload) in batch.iter_mut() {
-                    let Some(destination) = received.local else { continue };
-                    raw.report_datagram(received.remote, destination, payload.len(), payload);
-                }
-            }
+        self.sockets.iter().for_each(|(_, socket)| refuse_queued_datagrams(&socket.socket, raw));
+    }
+
+    /// Refuses what the disabled video sockets hold. The later datagrams of their flows are in the
+    /// other socket, which is read first, and only the connector that has a flow would notice that.
+    pub(in crate::edge) fn refuse_queued_video(&self, raw: &RawSockets) {
+        for (_, video) in self.sockets.iter().filter(|(_, it)| it.priority == Priority::Elastic) {
+            refuse_queued_datagrams(&video.socket, raw);
+        }
+    }
+}
+
+fn refuse_queued_datagrams(socket: &socket2::Socket, raw: &RawSockets) {
+    let mut batch = ReceiveBatch::new(1);
+    for _ in 0..MAX_FINAL_READ_COUNT {
+        if !batch.receive(socket, usize::MAX) {
+            break;
+        }
+        for (received, payload) in batch.iter_mut() {
+            let Some(destination) = received.local else { continue };
+            raw.report_datagram(received.remote, destination, payload.len(), payload);
         }
     }
 }
