@@ -119,7 +119,7 @@ Most of the rest carried the machines' own network, which 57% of the packets cro
 
 **The pool of 60 connectors collapsed when the traffic began.** For 20 s the hubs carried a fifth of the load. Each of the four connectors that I examined had dropped 125,000 to
 349,000 packets by then, and the MTU of many legs had fallen to 256 bytes. Shops changed their hub 31,000 times, and most did not return to their cell within the run.
-The cause is from reading the code, and only the next run tests it:
+I took the following for the cause, from reading the code. It is real, but the next run showed that it was not the trigger:
 
 - A call without a path offers each datagram to the pool, and a lookup that ended at this connector was forgotten at once. So each datagram asked 59 connectors.
 - With 90 calls, one silent leg thus causes up to 265,000 urgent questions a second. They delay the other connectors' feedback, whose legs then fall silent too.
@@ -134,9 +134,23 @@ A simulated connector at a tenth of a core's speed, with 500 calls and repeated 
 
 ### With fewer lookups, and an allowance for pauses, `ab87bfee`
 
-**Question, written before the run:** were the lookups the cause of the collapse, and do the changes of [fleet-tail.md](fleet-tail.md) hold on real hosts?
+**Question, written before the run:** were the lookups of calls the cause of the collapse, and do the changes of [fleet-tail.md](fleet-tail.md) hold on real hosts?
 
-The collapse recurred. **Question:** what do the connectors compute then? A profile needs a pool of 60 with all calls and flows, but not their bytes,
-so 20 machines run three connectors each.
+They were not the cause. For 20 s the hubs carried 2 to 9 Gbit/s, and the payload was 28.9 Gbit/s, while the hosts withheld 102 cores. But shops changed their hub 7,573
+times instead of 38,166, and no stream stayed open without an error.
+
+**Question:** what do the connectors compute then? A profile needs a pool of 60 with all calls and flows, but not their bytes, so 20 machines ran three connectors each.
+
+In the first 6 s, a connector spent 41% of its time on socket lookups for other connectors, and 28% on its own questions about source ports. A connector that starts before
+its first policy had claimed all ports, for two minutes. So each of 58,000 connections asked 59 connectors. That fault was known as a delay of single payments, and I had
+not connected the two. The profile took 5 core-hours, and the run with the wrong guess 44.
+
+### With the ports fixed, `ca3a9b45` and that change
 
 **Question:** does the fleet start once no connector claims all ports, and what limits it then?
+
+It reached its load within 10 s. The run is void, and had no link-time optimization. The payload was 33.1 Gbit/s on 56.5 cores, with 3,201 hub changes for 1,603 forced ones.
+No payment failed, no flow was reset and no byte was lost. 657 streams ended late, and one datagram arrived after 171 ms, on a machine that paused for 30% of the time.
+
+The hosts withheld 83 to 94 of the 480 cores, and only 3% of the shops had punctual machines. Before the site's loss, half of the shops had 98.8% of their goodput, and a tenth under 41%.
+Afterwards, with a third of the payload on the machines' network, half had under 69%.
