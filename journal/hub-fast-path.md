@@ -61,7 +61,7 @@ The change of the hub's CPU time per byte, with 200 to 250 shops.
 | no allocation for a message or a batch, and an array for the senders' rates | -3% | kept |
 | a third socket that only sends | -4% and -4%; in the final code, on other cores, 0% | kept. The interrupts' core writes to a receiving socket for each packet |
 | sending through the urgent socket instead | -2% | no |
-| the header cipher | -1%, within the noise | kept. By its functions in one profile each, it saves the hub about 55 µc |
+| the header cipher | -1%, within the noise | removed: by its functions in one profile each it saves the hub about 55 µc, too little for a construction of our own. `f057feef` has it |
 | a leg's frames written once, into their GSO batch | -50 µc of user time in one profile | kept, but see below |
 | relay frames parsed first, and the next spare queue prefetched | 0% | kept as they were measured; both are a few lines |
 | leg batches from 60 KiB instead of 40 | +1%, -1% | no |
@@ -77,7 +77,7 @@ over a longer time is probably colder when the kernel copies it; I did not confi
 to block. `arch_irq_work_raise` had 97 to 161 µc, and left the profile. With 175 shops, the interrupts' samples were 2,390 µc before and 2,420 and 2,040 after, in
 separate runs, so the whole gain is within the noise.
 
-**The header cipher.** One tag for a whole train needs the train's first packet, so a leg's loss would double and come in bursts, and a receiver without GRO would need state. A hub that joins a shop's
+**The header cipher (removed).** One tag for a whole train needs the train's first packet, so a leg's loss would double and come in bursts, and a receiver without GRO would need state. A hub that joins a shop's
 segments would take over the connector's cold copy, and the hub has the fewer cores. So each packet keeps its own tag, and only the cost of that falls. For 11 bytes with warm keys:
 
 | construction | ns |

@@ -413,7 +413,6 @@ impl Dialer {
                 worker_index,
                 worker_count,
                 has_aes: has_hardware_aes(),
-                has_header_cipher: true,
             };
             self.handshake = Initiator::new(&identity.key, &self.hub_key, parameters)
                 .map(|initiator| (initiator, now));

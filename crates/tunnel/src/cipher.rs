@@ -1,42 +1,25 @@
 //! Packet protection. `ring` costs less per packet than `aws-lc-rs` (`journal/hub-datapath.md`).
 
-use nestgate_wire::frame::Frame;
-use nestgate_wire::packet::{DATA_HEADER_LENGTH, DataHeader, Priority, TAG_LENGTH};
+use nestgate_wire::frame::{Frame, RELAY_HEADER_LENGTH};
+use nestgate_wire::packet::{DATA_HEADER_LENGTH, DataHeader, TAG_LENGTH};
 use nestgate_wire::{DropCause, Timestamp, prefetch_value};
 use ring::aead::{AES_256_GCM, Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
-use crate::header_cipher::{HEADERS_LENGTH, HeaderCipher};
-
-/// How both ends of a tunnel protect its packets.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum CipherSuite {
-    ChaCha,
-    Aes,
-    /// AES, with a [`HeaderCipher`] for partly encrypted packets.
-    AesWithHeaderCipher,
-}
+/// The encrypted bytes of a partly encrypted packet: the timestamp and the relay frame's header.
+const ENCRYPTED_PREFIX_LENGTH: usize = 4 + RELAY_HEADER_LENGTH;
 
 /// The key of one direction. A nonce is the path index and the path's sequence number.
-pub(crate) struct PacketKey {
-    aead: Box<LessSafeKey>,
-    header_cipher: Option<Box<HeaderCipher>>,
-}
+pub(crate) struct PacketKey(Box<LessSafeKey>);
 
 impl PacketKey {
-    pub(crate) fn new(key: &[u8; 32], suite: CipherSuite) -> Self {
-        let (algorithm, header_cipher) = match suite {
-            CipherSuite::ChaCha => (&CHACHA20_POLY1305, None),
-            CipherSuite::Aes => (&AES_256_GCM, None),
-            CipherSuite::AesWithHeaderCipher => {
-                (&AES_256_GCM, Some(Box::new(HeaderCipher::new(key))))
-            }
-        };
+    pub(crate) fn new(key: &[u8; 32], use_aes: bool) -> Self {
+        let algorithm = if use_aes { &AES_256_GCM } else { &CHACHA20_POLY1305 };
         let key = UnboundKey::new(algorithm, key).expect("both algorithms take 32-byte keys");
-        Self { aead: Box::new(LessSafeKey::new(key)), header_cipher }
+        Self(Box::new(LessSafeKey::new(key)))
     }
 
     pub(crate) fn prefetch_state(&self) {
-        prefetch_value(&*self.aead);
+        prefetch_value(&*self.0);
     }
 
     /// Writes the header, the timestamp and the tag around the frames in `packet`, and encrypts it.
@@ -47,19 +30,16 @@ impl PacketKey {
         now: Timestamp,
         packet: &mut [u8],
     ) {
-        let (packet, tag) = packet.split_last_chunk_mut().expect("a packet has room for its tag");
+        let (packet, tag) =
+            packet.split_last_chunk_mut::<TAG_LENGTH>().expect("a packet has room for its tag");
         let (header_bytes, mut body) = packet.split_at_mut(DATA_HEADER_LENGTH);
         header_bytes.copy_from_slice(&header.to_bytes());
         body[..4].copy_from_slice(&(now.as_micros() as u32).to_be_bytes());
         if header.is_partly_encrypted {
-            let headers = body.first_chunk_mut().expect("the packet has a relay frame");
-            if let Some(cipher) = &self.header_cipher {
-                return *tag = cipher.seal(header.path, sequence, headers);
-            }
-            body = headers;
+            body = &mut body[..ENCRYPTED_PREFIX_LENGTH];
         }
         let (nonce, aad) = (make_nonce(header.path, sequence), Aad::from(header_bytes));
-        let result = self.aead.seal_in_place_separate_tag(nonce, aad, body);
+        let result = self.0.seal_in_place_separate_tag(nonce, aad, body);
         tag.copy_from_slice(result.expect("a packet is far below the length limit").as_ref());
     }
 
@@ -74,25 +54,14 @@ impl PacketKey {
             packet.split_at_mut_checked(DATA_HEADER_LENGTH).ok_or(DropCause::Malformed)?;
         let (nonce, aad) = (make_nonce(header.path, sequence), Aad::from(header_bytes));
         if !header.is_partly_encrypted {
-            return Ok(self.aead.open_in_place(nonce, aad, body).map_err(|_| DropCause::Forged)?);
+            return Ok(self.0.open_in_place(nonce, aad, body).map_err(|_| DropCause::Forged)?);
         }
         let (plaintext, tag) =
             body.split_last_chunk_mut::<TAG_LENGTH>().ok_or(DropCause::Malformed)?;
-        let headers = plaintext.first_chunk_mut::<HEADERS_LENGTH>().ok_or(DropCause::Malformed)?;
-        let is_authentic = match &self.header_cipher {
-            // Its tag does not cover the priority.
-            Some(cipher) => {
-                header.priority == Priority::Elastic
-                    && cipher.open(header.path, sequence, headers, tag)
-            }
-            None => self
-                .aead
-                .open_in_place_separate_tag(nonce, aad, (*tag).into(), headers, 0..)
-                .is_ok(),
-        };
-        if !is_authentic {
-            return Err(DropCause::Forged);
-        }
+        let prefix = plaintext.get_mut(..ENCRYPTED_PREFIX_LENGTH).ok_or(DropCause::Malformed)?;
+        self.0
+            .open_in_place_separate_tag(nonce, aad, (*tag).into(), prefix, 0..)
+            .map_err(|_| DropCause::Forged)?;
         // Anyone can append bytes after the relay frame, so they must not be parsed as frames.
         let mut rest = &plaintext[4..];
         Frame::parse(&mut rest)?;
@@ -153,17 +122,15 @@ mod tests {
 
     fn open_packet(key: &PacketKey, mut packet: Vec<u8>) -> Option<Vec<u8>> {
         let Ok(Packet::Data(header)) = Packet::parse(&packet) else { return None };
-        // A tunnel selects the key by its index.
-        (header.key_index == 7).then_some(())?;
-        key.open(header, header.sequence.into(), &mut packet).ok().map(<[u8]>::to_vec)
+        key.open(header, 1, &mut packet).ok().map(<[u8]>::to_vec)
     }
 
     #[test]
     fn changed_bit_of_a_partly_encrypted_packet_reaches_only_the_inner_packet() {
-        for suite in [CipherSuite::ChaCha, CipherSuite::Aes, CipherSuite::AesWithHeaderCipher] {
-            let key = PacketKey::new(&[1; 32], suite);
+        for use_aes in [true, false] {
+            let key = PacketKey::new(&[1; 32], use_aes);
             let (packet, plaintext) = seal_partly(&key);
-            let inner_start = DATA_HEADER_LENGTH + HEADERS_LENGTH;
+            let inner_start = DATA_HEADER_LENGTH + ENCRYPTED_PREFIX_LENGTH;
             let inner_end = inner_start + INNER_PACKET.len();
             assert_eq!(&packet[inner_start..inner_end], INNER_PACKET);
             assert_ne!(packet[DATA_HEADER_LENGTH..inner_end], plaintext);

@@ -12,7 +12,7 @@ use nestgate_wire::{
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
 
-use crate::cipher::{CipherSuite, PacketKey};
+use crate::cipher::PacketKey;
 
 const NOISE_PATTERN: &str = "Noise_IK_25519_AESGCM_SHA256";
 const PROLOGUE: &[u8] = b"nestgate outer tunnel";
@@ -41,8 +41,6 @@ pub struct HandshakeParameters {
     pub worker_count: u16,
     /// Whether the sender's CPU has AES instructions.
     pub has_aes: bool,
-    /// Whether the sender, unlike release 0.2.1, has a cheaper cipher for partly encrypted packets.
-    pub has_header_cipher: bool,
 }
 
 /// The result of a handshake.
@@ -196,16 +194,8 @@ fn split_keys(
 ) -> SessionKeys {
     let (first, second) = state.dangerously_get_raw_split();
     let (send, receive) = if state.is_initiator() { (first, second) } else { (second, first) };
-    let is_leg = local.role != Role::Shop && remote.role != Role::Shop;
-    let suite = match (
-        local.has_aes && remote.has_aes,
-        local.has_header_cipher && remote.has_header_cipher,
-    ) {
-        (false, _) => CipherSuite::ChaCha,
-        (true, true) if is_leg => CipherSuite::AesWithHeaderCipher,
-        (true, _) => CipherSuite::Aes,
-    };
-    let (send, receive) = (PacketKey::new(&send, suite), PacketKey::new(&receive, suite));
+    let use_aes = local.has_aes && remote.has_aes;
+    let (send, receive) = (PacketKey::new(&send, use_aes), PacketKey::new(&receive, use_aes));
     SessionKeys { local, remote, send, receive }
 }
 
@@ -226,7 +216,6 @@ mod tests {
         worker_index: u16::MAX,
         worker_count: u16::MAX,
         has_aes: true,
-        has_header_cipher: true,
     };
 
     #[test]
@@ -242,10 +231,7 @@ mod tests {
         };
         let mut bytes = Vec::new();
         encode_message(&parameters, &mut bytes);
-        let released = [2, 3, 2, 4, 5, 6, 7, 8, 1];
-        assert_eq!(bytes, [&released[..], &[1]].concat());
-        let expected = HandshakeParameters { has_header_cipher: false, ..parameters };
-        assert_eq!(decode_record_body(&released), Some(expected));
+        assert_eq!(bytes, [2, 3, 2, 4, 5, 6, 7, 8, 1]);
     }
 
     #[test]

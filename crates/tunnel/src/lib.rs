@@ -9,7 +9,6 @@ mod cipher;
 mod estimator;
 mod fragment;
 mod handshake;
-mod header_cipher;
 mod kind;
 mod liveness;
 mod mtu;

@@ -164,7 +164,6 @@ impl Acceptor {
                 worker_index: 0,
                 worker_count: 1,
                 has_aes: has_hardware_aes(),
-                has_header_cipher: true,
             };
             let (keys, response) = initiation.accept(parameters)?;
             // Without a common version the response only tells the initiator this hub's range.

@@ -24,7 +24,6 @@ pub(crate) fn send_initiation(
         worker_index: 0,
         worker_count: 1,
         has_aes: true,
-        has_header_cipher: true,
     };
     let hub_key = create_key(HUB).derive_public_key().exchange;
     let initiator = Initiator::new(&create_key(SHOP), &hub_key, parameters).unwrap();

@@ -142,7 +142,6 @@ fn make_tunnel_ends(now: Timestamp) -> [Tunnel; 2] {
         worker_index: 0,
         worker_count: 1,
         has_aes: false,
-        has_header_cipher: true,
     };
     let [shop_key, hub_key] = [1, 2].map(|seed| SecretKey::from_seed([seed; 32]));
     let exchange_key = hub_key.derive_public_key().exchange;
