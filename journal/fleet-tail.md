@@ -129,10 +129,16 @@ In namespaces, with one of three cells frozen for half of the time, that gave 3 
 
 With 199 shops on one overloaded connector, ignoring the backlog of pauses costs nothing: 1,686 and 1,707 Mbit/s, against 1,553 and 1,477 without it (namespaces).
 
+## A sawtooth that passed for a route
+
+After these changes, `traps/cross-traffic-both-ways` gave 1,153 kbit/s on its own seed, against a limit of 2,000. A trace showed the Cubic flows' queue fall from 98 to 82 ms
+every 1.7 s. But the detector measured falls from the ignored delay, 83 ms, and took the rest for the sender's own queue. A threshold of 5% instead of 8% gave 1,862, and was not kept.
+
+A fall within one round now counts too, if the sender is under an eighth of its uncontended rate, and neither a pause nor its own lower rate explains the fall.
+Of 16 seeds (simulated), 13 are unchanged within 3 kbit/s. The others went from 1,153 to 2,540, from 1,974 to 3,134, and from 2,240 to **1,984**, so one seed is still under the limit.
+
 ## Open
 
-- `traps/cross-traffic-both-ways` has 2,100 to 3,500 kbit/s on most seeds, before and after, but two builds gave 1,905 and 1,153 on the file's seed, against a limit of 2,000.
-  The Cubic flows' queue then passes for a longer route for 14 s, because it falls by under 8%. A threshold of 5% gave 1,862, and was not committed.
 - A connector that has once been saturated can stay in a cycle: a wait of 0.1 s resets video to its minimum every 1.7 s. With 40 shops of the fleet's mix and `cpu_speed` 0.2, it then carries
   about 100 Mbit/s instead of 200 (simulated). The code before these changes did so on four of six seeds, and this code on all six.
 

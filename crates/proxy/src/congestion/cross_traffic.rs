@@ -22,6 +22,10 @@ const MAX_ROUTE_GAIN: f64 = 1.12;
 const MAX_ROUTE_ASYMMETRY: f64 = 4.0;
 /// Its delay never falls under this fraction. That of a few Cubic flows does so every few seconds.
 const MIN_ROUTE_FRACTION: f64 = 0.92;
+/// A rise of the capacity also empties a queue at once. So such a fall counts only for a sender under this
+/// fraction of its uncontended rate, and beyond this multiple of the jitter, which a radio link has.
+const MAX_BACKOFF_RATE_FRACTION: f64 = 0.125;
+const BACKOFF_JITTER_MARGIN: f64 = 3.0;
 /// The mean delay of a round errs by this fraction of the jitter. Without that allowance, the ignored
 /// delay would sink to the lowest mean, and the rest would pass for a queue.
 const ROUND_JITTER_FRACTION: f64 = 0.25;
@@ -109,8 +113,11 @@ pub(super) struct CrossTrafficDetector {
 struct LongDelay {
     /// The greatest ignored delay since the detection.
     max_delay: f64,
-    /// Whether the whole delay has been well under that, which the sender's own queue cannot cause.
+    /// Whether the whole delay has fallen in a way that the sender's own queue does not explain.
     has_fallen: bool,
+    /// The whole delay of the previous round, and the rates of the two previous ones, oldest first.
+    previous_delay: f64,
+    previous_rates: [f64; 2],
 }
 
 /// The queue delay before the latest `ProbeRtt`, and the minimum just after it.
@@ -271,6 +278,7 @@ impl CrossTrafficDetector {
         self.long_delay.take_if(|_| is_short);
         if let Some(long_delay) = &mut self.long_delay {
             long_delay.record_round(self.ignored_delay, total_delay + sample.jitter);
+            long_delay.detect_backoff(total_delay, self.probe_rtt_interval.is_pending, sample);
         }
         let is_kept_by_shops = !self.is_cross_traffic && self.is_kept_by_shops(total_delay, sample);
         if self.sharing.record_round(now, delay, is_short || is_kept_by_shops, sample) {
@@ -317,7 +325,7 @@ impl CrossTrafficDetector {
         self.ignored_delay = delay;
         self.is_cross_traffic = match self.long_delay.replace(LongDelay::default()) {
             None => is_one_way,
-            Some(LongDelay { max_delay, has_fallen }) => {
+            Some(LongDelay { max_delay, has_fallen, .. }) => {
                 has_fallen || (is_one_way && max_delay < MIN_ROUTE_FRACTION * delay)
             }
         };
@@ -337,6 +345,18 @@ impl LongDelay {
     fn record_round(&mut self, ignored_delay: f64, total_delay: f64) {
         self.max_delay = self.max_delay.max(ignored_delay);
         self.has_fallen |= total_delay < MIN_ROUTE_FRACTION * self.max_delay;
+    }
+
+    /// Finds a fall within one round that neither a pause nor a lower rate explains. The ignored delay
+    /// can stay near the bottom of a sawtooth, whose peaks then pass for the sender's own queue.
+    fn detect_backoff(&mut self, total_delay: f64, follows_pause: bool, sample: &QueueSample) {
+        let [earlier_rate, previous_rate] = self.previous_rates;
+        let rate_cut = 1.0 - sample.rate / earlier_rate.max(previous_rate).max(sample.rate);
+        let explained_fall = rate_cut * sample.loop_delay + BACKOFF_JITTER_MARGIN * sample.jitter;
+        self.has_fallen |= !follows_pause
+            && sample.rate < MAX_BACKOFF_RATE_FRACTION * sample.uncontended_rate
+            && total_delay + explained_fall < MIN_ROUTE_FRACTION * self.previous_delay;
+        (self.previous_delay, self.previous_rates) = (total_delay, [previous_rate, sample.rate]);
     }
 }
 
