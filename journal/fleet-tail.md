@@ -129,6 +129,12 @@ In namespaces, with one of three cells frozen for half of the time, that gave 3 
 
 With 199 shops on one overloaded connector, ignoring the backlog of pauses costs nothing: 1,686 and 1,707 Mbit/s, against 1,553 and 1,477 without it (namespaces).
 
+## Present counts of stalls, not their peaks
+
+The comparison first used each count's peak of the last minute. An independent test then found that one pause of a shop, of 50 ms, kept it for 18 s on a hub that froze
+for 250 ms every 1.75 s, instead of 0.4 s. That breaks the promise to leave such a hub, so the comparison uses present counts again, which decay in 5 s. The figures
+above are with peaks, which `45766664` has.
+
 ## A sawtooth that passed for a route
 
 After these changes, `traps/cross-traffic-both-ways` gave 1,153 kbit/s on its own seed, against a limit of 2,000. A trace showed the Cubic flows' queue fall from 98 to 82 ms

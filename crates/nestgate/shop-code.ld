@@ -950,14 +950,15 @@ SECTIONS { .text.shop : {
   .text._ZN130_$LT$tracing_subscriber..filter..layer_filters..Filtered$LT$L$C$F$C$S$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$17register_callsite17h*
   .text._ZN130_$LT$tracing_subscriber..filter..layer_filters..Filtered$LT$L$C$F$C$S$GT$$u20$as$u20$tracing_subscriber..layer..Layer$LT$S$GT$$GT$7enabled17h*
   .text._ZN135_$LT$clap_builder..builder..value_parser..EnumValueParser$LT$E$GT$$u20$as$u20$clap_builder..builder..value_parser..TypedValueParser$GT$9parse_ref17h*
+  .text._ZN13nestgate_flow5table9FlowTable12can_overtake17h*
+  .text._ZN13nestgate_flow6handle18HandleMap$LT$T$GT$7get_mut17h*
   .text._ZN13nestgate_node3api7Gateway12handle_batch17h*
   .text._ZN13nestgate_node4edge10call_stage64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13send_datagram17h*
   .text._ZN13nestgate_node4edge10call_stage64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$16confirm_datagram17h*
-  .text._ZN13nestgate_node4edge10call_stage64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$18find_datagram_flow17h*
-  .text._ZN13nestgate_node4edge11moved_flows10MovedFlows17compute_added_age17h*
   .text._ZN13nestgate_node4edge14datagram_flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13track_opening17h*
   .text._ZN13nestgate_node4edge14datagram_flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$17authorize_opening17h*
   .text._ZN13nestgate_node4edge14datagram_flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$21authorize_tracked_key17h*
+  .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$14get_classifier17h*
   .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$6update17h*
   .text._ZN13nestgate_node4edge4peer17Peer$LT$State$GT$13update_routes17h*
   .text._ZN13nestgate_node4edge4peer17Peer$LT$State$GT$19update_held_packets17h*
@@ -968,28 +969,33 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11update_flow17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13find_flow_mut17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13handle_events17h*
+  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13register_flow17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$15translate_event17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$17pass_confirmation17h*
+  .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$22apply_budget_exemption17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$9authorize17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$9open_flow17h*
   .text._ZN13nestgate_node4edge5turns64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$10pass_input17h*
   .text._ZN13nestgate_node4edge5turns64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13schedule_work17h*
   .text._ZN13nestgate_node4edge5turns64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$16schedule_session17h*
-  .text._ZN13nestgate_node4edge6routed64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11record_flow17h*
-  .text._ZN13nestgate_node4edge6routed64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$14resolve_packet17h*
+  .text._ZN13nestgate_node4edge6routed64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11get_carrier17h*
+  .text._ZN13nestgate_node4edge6routed64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$15classify_packet17h*
   .text._ZN13nestgate_node4edge7receive64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$11peek_stream17h*
   .text._ZN13nestgate_node4edge7receive64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$14consume_stream17h*
   .text._ZN13nestgate_node4edge8payments64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$19record_stream_event17h*
   .text._ZN13nestgate_node4edge9candidate64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$15check_candidate17h*
   .text._ZN13nestgate_node4edge9interface14select_session17h*
   .text._ZN13nestgate_node4edge9interface20resolve_local_packet17h*
+  .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$13send_datagram17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$14consume_stream17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$14get_flow_class17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$17is_stream_one_way17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$17iter_flow_records17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$19poll_write_capacity17h*
+  .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$21request_socket_buffer17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$22get_socket_buffer_size17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$22is_finish_acknowledged17h*
+  .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$9is_routed17h*
   .text._ZN13nestgate_node4edge9interface65_$LT$impl$u20$nestgate_node..edge..api..Edge$u20$for$u20$Role$GT$9open_flow17h*
   .text._ZN13nestgate_node4edge9interface9open_flow17h*
   .text._ZN13nestgate_node6status1_86_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..Status$GT$9serialize17h*
@@ -997,6 +1003,9 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_node6status1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..TunnelStatus$GT$9serialize17h*
   .text._ZN13nestgate_node6status1_93_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..status..SessionStatus$GT$9serialize17h*
   .text._ZN13nestgate_node7uplinks1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..uplinks..UplinkUsage$GT$9serialize17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher15accept_delivery17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher15handle_datagram17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher17complete_delivery17h*
   .text._ZN13nestgate_wire10identifier1_88_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..Role$GT$9serialize17h*
   .text._ZN13nestgate_wire10identifier1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..identifier..LinkKind$GT$9serialize17h*
   .text._ZN13nestgate_wire4flow1_87_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_wire..flow..Transport$GT$9serialize17h*
@@ -1019,6 +1028,7 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_control6config1_98_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_control..config..InterceptConfig$GT$9serialize17h*
   .text._ZN16nestgate_control6config4file10ConfigFile4load17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers17h*
+  .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor11run_workers28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_runtime10supervisor10Supervisor3run17h*
@@ -1032,21 +1042,14 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels15receive_packets17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels15remove_channels17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls11TlsChannels15run_maintenance17h*
+  .text._ZN16nestgate_runtime4edge11EdgeSockets19report_source_ports17h*
   .text._ZN16nestgate_runtime4edge11EdgeSockets20close_moved_forwards17h*
   .text._ZN16nestgate_runtime4edge15backlog_barrier32BacklogBarrier$LT$Statistics$GT$11admit_write17h*
   .text._ZN16nestgate_runtime4edge15backlog_barrier32BacklogBarrier$LT$Statistics$GT$11has_backlog17h*
-  .text._ZN16nestgate_runtime4edge3syn8SynTable12remove_entry17h*
-  .text._ZN16nestgate_runtime4edge3syn8SynTable14remove_expired17h*
-  .text._ZN16nestgate_runtime4edge3syn8SynTable15resume_openings17h*
-  .text._ZN16nestgate_runtime4edge3syn8SynTable4hold17h*
-  .text._ZN16nestgate_runtime4edge3syn8SynTable9open_flow17h*
-  .text._ZN16nestgate_runtime4edge3tcp8TcpProxy10close_flow17h*
   .text._ZN16nestgate_runtime4edge3tcp8TcpProxy11handle_tick17h*
-  .text._ZN16nestgate_runtime4edge3tcp8TcpProxy13divert_packet17h*
   .text._ZN16nestgate_runtime4edge3tcp8TcpProxy5serve17h*
-  .text._ZN16nestgate_runtime4edge4pool53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$10accept_syn17h*
-  .text._ZN16nestgate_runtime4edge4pool53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$12pass_to_pool17h*
-  .text._ZN16nestgate_runtime4edge4pool53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$19report_source_ports17h*
+  .text._ZN16nestgate_runtime4edge6routed53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$12read_packets17h*
+  .text._ZN16nestgate_runtime4edge6routed53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$15read_tun_device17h*
   .text._ZN16nestgate_runtime4edge6stream14receive_buffer13ReceiveBuffer10read_bytes17h*
   .text._ZN16nestgate_runtime4edge6stream6reader56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$21read_from_application17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams11serve_queue17h*
@@ -1059,16 +1062,8 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime4edge6stream8transfer56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$20write_to_application17h*
   .text._ZN16nestgate_runtime4edge6stream8transfer56_$LT$impl$u20$nestgate_runtime..edge..stream..Stream$GT$8transfer17h*
   .text._ZN16nestgate_runtime4edge8datagram7receive61_$LT$impl$u20$nestgate_runtime..edge..datagram..Datagrams$GT$11read_socket17h*
-  .text._ZN16nestgate_runtime4edge8datagram7receive61_$LT$impl$u20$nestgate_runtime..edge..datagram..Datagrams$GT$12send_arrival17h*
-  .text._ZN16nestgate_runtime4edge8datagram9Datagrams21open_transparent_flow17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams5serve17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams7deliver17h*
-  .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$12carry_packet17h*
-  .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$15dispatch_packet17h*
-  .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$15read_tun_device17h*
-  .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$16is_stream_packet17h*
-  .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$18dispatch_datagrams17h*
-  .text._ZN16nestgate_runtime4edge8dispatch53_$LT$impl$u20$nestgate_runtime..edge..EdgeSockets$GT$23dispatch_transit_resets17h*
   .text._ZN16nestgate_runtime4edge8flow_log7FlowLog20record_changed_flows17h*
   .text._ZN16nestgate_runtime4edge8listener9Listeners5serve17h*
   .text._ZN16nestgate_runtime5admin11AdminSocket13start_serving17h*
@@ -1146,6 +1141,7 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr168drop_in_place$LT$core..iter..adapters..flatten..Flatten$LT$alloc..vec..into_iter..IntoIter$LT$alloc..vec..Vec$LT$clap_builder..util..any_value..AnyValue$GT$$GT$$GT$$GT$17h*
   .text._ZN4core3ptr196drop_in_place$LT$hashbrown..scopeguard..ScopeGuard$LT$hashbrown..raw..RawTableInner$C$hashbrown..raw..RawTableInner..prepare_resize$LT$alloc..alloc..Global$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$17h*
   .text._ZN4core3ptr201drop_in_place$LT$core..option..Option$LT$$LP$serde_spanned..spanned..Spanned$LT$alloc..borrow..Cow$LT$str$GT$$GT$$C$serde_spanned..spanned..Spanned$LT$toml..de..parser..devalue..DeValue$GT$$RP$$GT$$GT$17h*
+  .text._ZN4core3ptr220drop_in_place$LT$clap_builder..builder..value_parser..TryMapValueParser$LT$clap_builder..builder..value_parser..PossibleValuesParser$C$nestgate..operator..operators..build_role_parser..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$17h*
   .text._ZN4core3ptr42drop_in_place$LT$std..io..error..Error$GT$17h*
   .text._ZN4core3ptr45drop_in_place$LT$serde_json..value..Value$GT$17h*
   .text._ZN4core3ptr46drop_in_place$LT$nestgate_node..api..Event$GT$17h*
@@ -1167,13 +1163,11 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr87drop_in_place$LT$core..option..Option$LT$nestgate_runtime..uplinks..ShopUplinks$GT$$GT$17h*
   .text._ZN4core3ptr93drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$alloc..string..String$GT$$GT$$GT$17h*
   .text._ZN4core3ptr97drop_in_place$LT$core..option..Option$LT$clap_builder..builder..value_parser..ValueParser$GT$$GT$17h*
-  .text._ZN4core4hash11BuildHasher8hash_one17h*
   .text._ZN4core4iter6traits8iterator8Iterator3nth17h*
   .text._ZN4core4iter8adapters7flatten17and_then_or_clear17h*
   .text._ZN4slab13Slab$LT$T$GT$6retain17h*
   .text._ZN4toml2de8from_str17h*
   .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$6record17h*
-  .text._ZN52_$LT$Q$u20$as$u20$hashbrown..Equivalent$LT$K$GT$$GT$10equivalent17h*
   .text._ZN56_$LT$std..io..Take$LT$T$GT$$u20$as$u20$std..io..Read$GT$8read_buf17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$19sift_down_to_bottom17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$3pop17h*
@@ -1225,6 +1219,7 @@ SECTIONS { .text.shop : {
   .text._ZN8nestgate7gateway11run_command17h*
   .text._ZN8nestgate7logging18initialize_logging17h*
   .text._ZN90_$LT$core..str..iter..Split$LT$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN91_$LT$nestgate..operator..operators..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
   .text._ZN91_$LT$toml..de..deserializer..array..ArraySeqAccess$u20$as$u20$serde_core..de..SeqAccess$GT$17next_element_seed17h*
   .text._ZN91_$LT$toml..de..deserializer..table..TableMapAccess$u20$as$u20$serde_core..de..MapAccess$GT$13next_key_seed17h*
   .text._ZN91_$LT$toml..de..deserializer..table..TableMapAccess$u20$as$u20$serde_core..de..MapAccess$GT$15next_value_seed17h*
@@ -1237,16 +1232,10 @@ SECTIONS { .text.shop : {
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_option17h*
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_struct17h*
   .text._ZN99_$LT$serde_core..de..value..CowStrDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
-  .text._ZN9hashbrown11rustc_entry62_$LT$impl$u20$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$GT$11rustc_entry17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6insert17h*
-  .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6remove17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6retain17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$7get_mut17h*
-  .text._ZN9hashbrown3raw21RawIterRange$LT$T$GT$9next_impl17h*
-  .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$12remove_entry17h*
-  .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$6remove17h*
   .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$9shrink_to17h*
-  .text._ZN9hashbrown3raw25RawExtractIf$LT$T$C$A$GT$4next17h*
   .text.main
   .text.unlikely._ZN100_$LT$nestgate..operator..acknowledgements..StatusArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN3std4sync9once_lock17OnceLock$LT$T$GT$10initialize17h*
@@ -1258,6 +1247,7 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN80_$LT$nestgate..status..StatusArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN82_$LT$nestgate..gateway..GatewayArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN82_$LT$nestgate..status..web..WebArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN83_$LT$nestgate..operator..audit..Arguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN83_$LT$nestgate..operator..shops..Arguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN84_$LT$nestgate..operator..OperatorArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN84_$LT$nestgate..operator..enroll..Arguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
@@ -1266,8 +1256,10 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN85_$LT$nestgate..status..sampler..GroupFilter$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN86_$LT$nestgate..operator..diagnose..Arguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN86_$LT$nestgate..operator..init..InitArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
+  .text.unlikely._ZN87_$LT$nestgate..operator..operators..Arguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN87_$LT$nestgate..operator..shops..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
   .text.unlikely._ZN87_$LT$nestgate..operator..store..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
+  .text.unlikely._ZN89_$LT$nestgate..operator..shop_import..Arguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN90_$LT$nestgate..operator..diagnose..Command$u20$as$u20$clap_builder..derive..Subcommand$GT$19augment_subcommands17h*
   .text.unlikely._ZN90_$LT$nestgate..status..history..HistoryArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
   .text.unlikely._ZN91_$LT$nestgate..operator..init..ProvisionArguments$u20$as$u20$clap_builder..derive..Args$GT$12augment_args17h*
@@ -1368,7 +1360,6 @@ SECTIONS { .text.shop : {
   .text._ZN3std4sync4mpmc7counter17Receiver$LT$C$GT$7release17h*
   .text._ZN3std4sync4once4Once15call_once_force28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN3std4sync6poison5mutex14Mutex$LT$T$GT$4lock17h*
-  .text._ZN3std6thread5local17LocalKey$LT$T$GT$4with17h*
   .text._ZN3std6thread7builder7Builder15spawn_unchecked17h*
   .text._ZN3std6thread9lifecycle15spawn_unchecked17h*
   .text._ZN4core3ops8function6FnOnce40call_once$u7b$$u7b$vtable.shim$u7d$$u7d$17h*
@@ -1411,9 +1402,6 @@ SECTIONS { .text.shop : {
   .text._ZN83_$LT$std..sync..poison..mutex..Mutex$LT$T$GT$$u20$as$u20$core..default..Default$GT$7default17h*
   .text._ZN85_$LT$toml..de..deserializer..Deserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_struct17h*
   .text._ZN86_$LT$alloc..vec..into_iter..IntoIter$LT$T$C$A$GT$$u20$as$u20$core..ops..drop..Drop$GT$4drop17h*
-  .text._ZN8chacha203rng91_$LT$impl$u20$rand_core..block..Generator$u20$for$u20$chacha20..ChaChaCore$LT$R$C$V$GT$$GT$8generate17h*
-  .text._ZN8chacha208backends4avx211add_xor_rot17h*
-  .text._ZN8chacha208backends4avx29rng_inner17h*
   .text._ZN8tempfile4file13NamedTempFile6new_in17h*
   .text._ZN8tempfile4file8TempPath7persist17h*
   .text._ZN8tempfile4util13create_helper17h*
@@ -1433,6 +1421,48 @@ SECTIONS { .text.shop : {
   .text._ZN99_$LT$serde_core..de..value..CowStrDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
   .text.unlikely._ZN3std4sync9once_lock17OnceLock$LT$T$GT$10initialize17h*
 )
+*.nestgate_flow.*(
+  .text._RNvXs2_NtNtCsjrHSEGnQ3l9_3std4hash6randomNtB5_13DefaultHasherNtNtCsgEmfK2I1SDS_4core4hash6Hasher5write
+  .text._ZN13nestgate_flow10classifier10Classifier11decide_flow17h*
+  .text._ZN13nestgate_flow10classifier10Classifier14authorize_flow17h*
+  .text._ZN13nestgate_flow10classifier10Classifier14find_promotion17h*
+  .text._ZN13nestgate_flow10classifier10Classifier17decide_for_opener17h*
+  .text._ZN13nestgate_flow10classifier10Classifier19authorize_connector17h*
+  .text._ZN13nestgate_flow10classifier10Classifier19find_required_group17h*
+  .text._ZN13nestgate_flow10tcp_packet15HandshakePacket5parse17h*
+  .text._ZN13nestgate_flow10udp_packet16build_udp_packet17h*
+  .text._ZN13nestgate_flow15first_fragments14FirstFragments13record_packet17h*
+  .text._ZN13nestgate_flow5table5store10EntryStore12insert_entry17h*
+  .text._ZN13nestgate_flow5table5store11ShopEntries10find_index17h*
+  .text._ZN13nestgate_flow5table9FlowTable10set_policy17h*
+  .text._ZN13nestgate_flow5table9FlowTable14get_classifier17h*
+  .text._ZN13nestgate_flow5table9FlowTable14remove_expired17h*
+  .text._ZN13nestgate_flow5table9FlowTable15classify_packet17h*
+  .text._ZN13nestgate_flow5table9FlowTable18open_datagram_flow17h*
+  .text._ZN13nestgate_flow6handle18HandleMap$LT$T$GT$3get17h*
+  .text._ZN13nestgate_flow6handle18HandleMap$LT$T$GT$7get_mut17h*
+  .text._ZN13nestgate_flow6packet13PacketHeaders14parse_datagram17h*
+  .text._ZN13nestgate_flow6packet13PacketHeaders18parse_datagram_mtu17h*
+  .text._ZN13nestgate_flow6packet13PacketHeaders5parse17h*
+  .text._ZN13nestgate_flow6packet13parse_headers17h*
+  .text._ZN13nestgate_flow9datagrams13DatagramTable11insert_flow17h*
+  .text._ZN13nestgate_flow9datagrams13DatagramTable11remove_flow17h*
+  .text._ZN13nestgate_flow9datagrams13DatagramTable15record_delivery17h*
+  .text._ZN13nestgate_flow9datagrams13DatagramTable9find_flow17h*
+  .text._ZN13nestgate_flow9fragments14EarlyFragments14remove_expired17h*
+  .text._ZN4core4hash11BuildHasher8hash_one17h*
+  .text._ZN81_$LT$nestgate_flow..udp_packet..Reassembler$u20$as$u20$core..default..Default$GT$7default17h*
+  .text._ZN8indexmap5inner17Core$LT$K$C$V$GT$9shrink_to17h*
+  .text._ZN98_$LT$nestgate_flow..datagrams..DatagramTable$u20$as$u20$nestgate_wire..capacity..SpareCapacity$GT$22release_spare_capacity17h*
+  .text._ZN9hashbrown11rustc_entry62_$LT$impl$u20$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$GT$11rustc_entry17h*
+  .text._ZN9hashbrown3raw13RawTableInner17find_insert_index17h*
+  .text._ZN9hashbrown3raw13RawTableInner22fallible_with_capacity17h*
+  .text.unlikely._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
+  .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
+  .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$7reserve21do_reserve_and_handle17h*
+  .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
+)
 *.nestgate_node.*(
   .text._RNvMNtCsgEmfK2I1SDS_4core4timeNtB2_8Duration13from_secs_f64
   .text._RNvXs2_NtNtCsjrHSEGnQ3l9_3std4hash6randomNtB5_13DefaultHasherNtNtCsgEmfK2I1SDS_4core4hash6Hasher5write
@@ -1442,6 +1472,7 @@ SECTIONS { .text.shop : {
   .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN10serde_core2de5impls79_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..string..String$GT$11deserialize17h*
   .text._ZN10serde_core2de9SeqAccess12next_element17h*
+  .text._ZN10serde_core3ser5impls85_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$core..net..ip_addr..Ipv4Addr$GT$9serialize17h*
   .text._ZN10serde_core3ser5impls86_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$core..option..Option$LT$T$GT$$GT$9serialize17h*
   .text._ZN111_$LT$$RF$mut$u20$postcard..ser..serializer..Serializer$LT$F$GT$$u20$as$u20$serde_core..ser..SerializeStruct$GT$15serialize_field17h*
   .text._ZN111_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter_nested..SpecFromIterNested$LT$T$C$I$GT$$GT$9from_iter17h*
@@ -1449,6 +1480,10 @@ SECTIONS { .text.shop : {
   .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN114_$LT$core..iter..adapters..flatten..FlatMap$LT$I$C$U$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
   .text._ZN115_$LT$core..iter..adapters..filter_map..FilterMap$LT$I$C$F$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN116_$LT$core..iter..adapters..flatten..FlattenCompat$LT$I$C$U$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$8try_fold7flatten28_$u7b$$u7b$closure$u7d$$u7d$17h*
+  .text._ZN13nestgate_flow10classifier1_95_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_flow..classifier..ShopProfile$GT$9serialize17h*
+  .text._ZN13nestgate_flow6handle18HandleMap$LT$T$GT$3get17h*
+  .text._ZN13nestgate_flow6handle18HandleMap$LT$T$GT$7get_mut17h*
   .text._ZN13nestgate_node10input_wait9InputWait12admit_packet17h*
   .text._ZN13nestgate_node10path_rules15make_path_rules17h*
   .text._ZN13nestgate_node10shop_event10EventQueue10push_event17h*
@@ -1465,9 +1500,6 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_node12policy_agent11PolicyAgent16handle_candidate17h*
   .text._ZN13nestgate_node12policy_agent11PolicyAgent18handle_store_event17h*
   .text._ZN13nestgate_node12policy_agent11PolicyAgent3new17h*
-  .text._ZN13nestgate_node13authorization7FlowKey17decide_for_opener17h*
-  .text._ZN13nestgate_node13authorization7FlowKey6decide17h*
-  .text._ZN13nestgate_node13authorization7FlowKey9authorize17h*
   .text._ZN13nestgate_node15payment_monitor10Connection10handle_end17h*
   .text._ZN13nestgate_node15payment_monitor14PaymentMonitor12record_event17h*
   .text._ZN13nestgate_node15payment_monitor14PaymentMonitor14has_connection17h*
@@ -1476,37 +1508,32 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_node16budget_exemption16list_preferences17h*
   .text._ZN13nestgate_node16budget_exemption17find_exempt_class17h*
   .text._ZN13nestgate_node16budget_exemption17is_exempt_opening17h*
-  .text._ZN13nestgate_node16budget_exemption22apply_budget_exemption17h*
+  .text._ZN13nestgate_node16budget_exemption9is_exempt17h*
   .text._ZN13nestgate_node3api14ReceivedPacket13split_packets17h*
-  .text._ZN13nestgate_node4edge11moved_flows10MovedFlows14remove_expired17h*
   .text._ZN13nestgate_node4edge11refusal_log10RefusalLog7advance17h*
   .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$12apply_policy17h*
   .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$12list_indexes17h*
   .text._ZN13nestgate_node4edge25SessionTable$LT$State$GT$6insert17h*
   .text._ZN13nestgate_node4edge4peer17Peer$LT$State$GT$13update_routes17h*
   .text._ZN13nestgate_node4edge4send64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$12send_packets17h*
+  .text._ZN13nestgate_node4edge4send64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$17prefetch_sessions17h*
   .text._ZN13nestgate_node4edge5calls4Call13record_sample17h*
   .text._ZN13nestgate_node4edge5calls4Call15compute_quality17h*
+  .text._ZN13nestgate_node4edge5calls7CallLog3new17h*
   .text._ZN13nestgate_node4edge5calls9CallTable11get_quality17h*
   .text._ZN13nestgate_node4edge5calls9CallTable11remove_flow17h*
   .text._ZN13nestgate_node4edge5calls9CallTable14handle_timeout17h*
   .text._ZN13nestgate_node4edge5calls9CallTable14record_arrival17h*
+  .text._ZN13nestgate_node4edge5calls9CallTable16find_vacant_slot17h*
   .text._ZN13nestgate_node4edge5calls9CallTable8add_flow17h*
-  .text._ZN13nestgate_node4edge5calls9CallTable9find_flow17h*
   .text._ZN13nestgate_node4edge5flows64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13handle_events17h*
   .text._ZN13nestgate_node4edge5turns64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$13schedule_work17h*
-  .text._ZN13nestgate_node4edge6routed11RoutedState11get_tracker17h*
-  .text._ZN13nestgate_node4edge6routed11RoutedState13add_open_flow17h*
-  .text._ZN13nestgate_node4edge6routed11RoutedState13has_open_flow17h*
-  .text._ZN13nestgate_node4edge6routed11RoutedState14remove_expired17h*
-  .text._ZN13nestgate_node4edge6routed11RoutedState9find_flow17h*
-  .text._ZN13nestgate_node4edge6routed64_$LT$impl$u20$nestgate_node..edge..SessionTable$LT$State$GT$$GT$14resolve_packet17h*
   .text._ZN13nestgate_node4edge7receive12ReceiveStage13reset_session17h*
-  .text._ZN13nestgate_node4edge7tracker11FlowTracker11record_flow17h*
+  .text._ZN13nestgate_node4edge7receive12ReceiveStage14record_drained17h*
+  .text._ZN13nestgate_node4edge7traffic13TrafficCounts15record_datagram17h*
   .text._ZN13nestgate_node4edge9reopening14reopen_streams17h*
   .text._ZN13nestgate_node4shop10hub_health43_$LT$impl$u20$nestgate_node..shop..Shop$GT$13has_hub_queue17h*
   .text._ZN13nestgate_node4shop10hub_health43_$LT$impl$u20$nestgate_node..shop..Shop$GT$16plan_active_test17h*
-  .text._ZN13nestgate_node4shop10hub_health43_$LT$impl$u20$nestgate_node..shop..Shop$GT$9plan_test17h*
   .text._ZN13nestgate_node4shop10hub_routes15is_other_faster17h*
   .text._ZN13nestgate_node4shop11uplink_plan10UplinkPlan20list_metered_sockets17h*
   .text._ZN13nestgate_node4shop4Shop12open_session17h*
@@ -1515,6 +1542,7 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_node4shop4Shop14receive_packet17h*
   .text._ZN13nestgate_node4shop4Shop15refresh_signals17h*
   .text._ZN13nestgate_node4shop4Shop3new17h*
+  .text._ZN13nestgate_node4shop4role43_$LT$impl$u20$nestgate_node..shop..Shop$GT$14select_session17h*
   .text._ZN13nestgate_node4shop4role96_$LT$impl$u20$nestgate_node..edge..interface..EdgeRole$u20$for$u20$nestgate_node..shop..Shop$GT$12find_session17h*
   .text._ZN13nestgate_node4shop4role96_$LT$impl$u20$nestgate_node..edge..interface..EdgeRole$u20$for$u20$nestgate_node..shop..Shop$GT$14resolve_packet17h*
   .text._ZN13nestgate_node4shop4role96_$LT$impl$u20$nestgate_node..edge..interface..EdgeRole$u20$for$u20$nestgate_node..shop..Shop$GT$15has_alternative17h*
@@ -1564,23 +1592,36 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_node6dialer8fallback47_$LT$impl$u20$nestgate_node..dialer..Dialer$GT$17is_probed_address17h*
   .text._ZN13nestgate_node6dialer8fallback47_$LT$impl$u20$nestgate_node..dialer..Dialer$GT$22set_fallback_addresses17h*
   .text._ZN13nestgate_node6health1_90_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..health..LossCounts$GT$9serialize17h*
-  .text._ZN13nestgate_node6packet13PacketHeaders14parse_datagram17h*
-  .text._ZN13nestgate_node6packet13PacketHeaders18parse_datagram_mtu17h*
-  .text._ZN13nestgate_node6packet13PacketHeaders5parse17h*
-  .text._ZN13nestgate_node6packet13parse_headers17h*
   .text._ZN13nestgate_node6status12TunnelStatus3new17h*
-  .text._ZN13nestgate_node7message11ShopProfile12compute_hash17h*
   .text._ZN13nestgate_node7message1_87_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..message..Uplink$GT$9serialize17h*
   .text._ZN13nestgate_node7message1_88_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..message..Message$GT$9serialize17h*
-  .text._ZN13nestgate_node7message1_92_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_node..message..ShopProfile$GT$9serialize17h*
+  .text._ZN13nestgate_node7message20compute_profile_hash17h*
   .text._ZN13nestgate_node7message7Message4send17h*
   .text._ZN13nestgate_node7message7Message5parse17h*
   .text._ZN13nestgate_node7message7Message7send_on17h*
+  .text._ZN13nestgate_node7talkers11sum_talkers17h*
+  .text._ZN13nestgate_node7talkers13TalkerCounter12record_bytes17h*
   .text._ZN13nestgate_node7uplinks11UplinkUsage13list_by_index17h*
   .text._ZN13nestgate_node7uplinks14UplinkSettings20list_initial_sockets17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher11handle_tick17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher12carry_packet17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher12handle_event17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher12pass_to_pool17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher13handle_packet17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher14queue_datagram17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher15dispatch_packet17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher15dispatch_queued17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher16is_stream_packet17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher18release_unique_syn17h*
+  .text._ZN13nestgate_node8dispatch10Dispatcher3new17h*
+  .text._ZN13nestgate_node8dispatch3syn8SynTable12remove_entry17h*
+  .text._ZN13nestgate_node8dispatch3syn8SynTable15resume_openings17h*
+  .text._ZN13nestgate_node8dispatch3syn8SynTable18complete_handshake17h*
+  .text._ZN13nestgate_node8dispatch3syn8SynTable9open_flow17h*
   .text._ZN13postcard_core2de15try_take_varint17h*
   .text._ZN140_$LT$alloc..collections..vec_deque..VecDeque$LT$T$C$A$GT$$u20$as$u20$alloc..collections..vec_deque..spec_extend..SpecExtend$LT$T$C$I$GT$$GT$11spec_extend17h*
   .text._ZN14nestgate_proxy4quic7subflow7Subflow12emit_packets17h*
+  .text._ZN14nestgate_proxy9scheduler21Scheduler$LT$Emit$GT$3run17h*
   .text._ZN14nestgate_proxy9scheduler21Scheduler$LT$Emit$GT$5flush17h*
   .text._ZN14nestgate_proxy9scheduler21Scheduler$LT$Emit$GT$5flush28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN14nestgate_proxy9scheduler6copies23FrameWriter$LT$Emit$GT$11write_frame17h*
@@ -1592,12 +1633,11 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy9scheduler8priority66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$15has_stream_data17h*
   .text._ZN14nestgate_proxy9scheduler8priority66_$LT$impl$u20$nestgate_proxy..scheduler..Scheduler$LT$Emit$GT$$GT$15send_unreliable17h*
   .text._ZN15nestgate_tunnel6tunnel15deliver_payload17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel13handle_frames28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN15nestgate_tunnel6tunnel6Tunnel13handle_packet17h*
-  .text._ZN15nestgate_tunnel6tunnel6Tunnel13handle_packet28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN16nestgate_cluster10site_order1_96_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$nestgate_cluster..site_order..SiteOrder$GT$9serialize17h*
   .text._ZN183_$LT$nestgate_node..message.._..$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$nestgate_node..message..Message$GT$..deserialize..__Visitor$u20$as$u20$serde_core..de..Visitor$GT$10visit_enum17h*
   .text._ZN4core3ptr1849drop_in_place$LT$core..option..Option$LT$core..iter..adapters..chain..Chain$LT$core..iter..adapters..chain..Chain$LT$core..iter..adapters..flatten..FlatMap$LT$core..iter..adapters..chain..Chain$LT$core..iter..adapters..filter..Filter$LT$core..slice..iter..Iter$LT$nestgate_node..shop..services..ServiceConnectors$GT$$C$nestgate_node..shop..services..Services..iter_watched..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$core..iter..adapters..filter..Filter$LT$core..slice..iter..Iter$LT$nestgate_node..shop..services..ServiceConnectors$GT$$C$nestgate_node..shop..services..Services..iter_watched..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$$C$core..iter..adapters..map..Map$LT$core..iter..adapters..take..Take$LT$core..slice..iter..Iter$LT$$LP$nestgate_wire..identifier..GatewayId$C$nestgate_policy..document..ConnectorEntry$RP$$GT$$GT$$C$nestgate_node..shop..services..Services..iter_watched..$u7b$$u7b$closure$u7d$$u7d$..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$nestgate_node..shop..services..Services..iter_watched..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$alloc..vec..into_iter..IntoIter$LT$nestgate_wire..identifier..GatewayId$GT$$GT$$C$core..iter..adapters..chain..Chain$LT$core..iter..adapters..map..Map$LT$core..iter..adapters..flatten..FlatMap$LT$core..option..IntoIter$LT$$RF$alloc..sync..Arc$LT$nestgate_policy..classify..Policy$GT$$GT$$C$$RF$$u5b$nestgate_policy..document..ConnectorEntry$u5d$$C$nestgate_node..shop..hub_poll..$LT$impl$u20$nestgate_node..shop..Shop$GT$..iter_polled_connectors..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$nestgate_node..shop..hub_poll..$LT$impl$u20$nestgate_node..shop..Shop$GT$..iter_polled_connectors..$u7b$$u7b$closure$u7d$$u7d$$GT$$C$core..iter..adapters..flatten..Flatten$LT$core..option..IntoIter$LT$alloc..vec..Vec$LT$nestgate_wire..identifier..GatewayId$GT$$GT$$GT$$GT$$GT$$GT$$GT$17h*
-  .text._ZN4core3ptr201drop_in_place$LT$std..collections..hash..map..HashMap$LT$core..option..Option$LT$nestgate_wire..identifier..GatewayId$GT$$C$nestgate_node..edge..tracker..FlowTracker$C$rustc_hash..FxBuildHasher$GT$$GT$17h*
   .text._ZN4core3ptr46drop_in_place$LT$nestgate_node..api..Event$GT$17h*
   .text._ZN4core3ptr51drop_in_place$LT$nestgate_node..api..StoreEvent$GT$17h*
   .text._ZN4core3ptr51drop_in_place$LT$nestgate_node..message..Answer$GT$17h*
@@ -1608,6 +1648,7 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr57drop_in_place$LT$nestgate_node..health..TrafficReport$GT$17h*
   .text._ZN4core3ptr57drop_in_place$LT$nestgate_node..shop_event..ShopEvent$GT$17h*
   .text._ZN4core3ptr57drop_in_place$LT$snow..handshakestate..HandshakeState$GT$17h*
+  .text._ZN4core3ptr64drop_in_place$LT$nestgate_node..edge..traffic..TrafficCounts$GT$17h*
   .text._ZN4core3ptr80drop_in_place$LT$alloc..vec..Vec$LT$nestgate_policy..uplink..UplinkEntry$GT$$GT$17h*
   .text._ZN4core3ptr86drop_in_place$LT$core..option..Option$LT$nestgate_node..uplinks..StoredUplinks$GT$$GT$17h*
   .text._ZN4core4hash11BuildHasher8hash_one17h*
@@ -1615,12 +1656,14 @@ SECTIONS { .text.shop : {
   .text._ZN4core4iter8adapters7flatten17and_then_or_clear17h*
   .text._ZN4core4iter8adapters7flatten26FlattenCompat$LT$I$C$U$GT$13iter_try_fold17h*
   .text._ZN4core5slice4sort6shared9smallsort25insertion_sort_shift_left17h*
+  .text._ZN4core5tuple65_$LT$impl$u20$core..cmp..PartialOrd$u20$for$u20$$LP$U$C$T$RP$$GT$2lt17h*
   .text._ZN4core6option15Option$LT$T$GT$6filter17h*
   .text._ZN52_$LT$$RF$T$u20$as$u20$tracing_core..field..Value$GT$6record17h*
   .text._ZN53_$LT$T$u20$as$u20$core..slice..cmp..SliceContains$GT$14slice_contains17h*
   .text._ZN5alloc11collections11binary_heap23BinaryHeap$LT$T$C$A$GT$3pop17h*
   .text._ZN5alloc11collections5btree3map25IntoIter$LT$K$C$V$C$A$GT$10dying_next17h*
   .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
+  .text._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$9wrap_copy17h*
   .text._ZN63_$LT$A$u20$as$u20$core..slice..cmp..SlicePartialEq$LT$B$GT$$GT$17equal_same_length17h*
   .text._ZN71_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$core..hash..Hash$GT$4hash17h*
   .text._ZN73_$LT$nestgate_node..shop..Shop$u20$as$u20$nestgate_node..api..Gateway$GT$10get_status17h*
@@ -1636,13 +1679,16 @@ SECTIONS { .text.shop : {
   .text._ZN74_$LT$nestgate_policy..document..HubEntry$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN75_$LT$nestgate_node..health..TrafficReport$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN76_$LT$core..option..Option$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
-  .text._ZN76_$LT$nestgate_node..message..ShopProfile$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
   .text._ZN78_$LT$nestgate_policy..uplink..UplinkConfig$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
+  .text._ZN79_$LT$nestgate_flow..classifier..ShopProfile$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
   .text._ZN87_$LT$T$u20$as$u20$alloc..slice..$LT$impl$u20$$u5b$T$u5d$$GT$..to_vec_in..ConvertVec$GT$6to_vec17h*
   .text._ZN8chacha203rng91_$LT$impl$u20$rand_core..block..Generator$u20$for$u20$chacha20..ChaChaCore$LT$R$C$V$GT$$GT$8generate17h*
   .text._ZN8chacha208backends4avx29rng_inner17h*
   .text._ZN9hashbrown11rustc_entry62_$LT$impl$u20$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$GT$11rustc_entry17h*
+  .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$3get17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6insert17h*
+  .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6remove17h*
+  .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$7get_mut17h*
   .text._ZN9hashbrown3raw13RawTableInner22fallible_with_capacity17h*
   .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$4find17h*
   .text.unlikely._ZN5alloc11collections9vec_deque21VecDeque$LT$T$C$A$GT$4grow17h*
@@ -1660,6 +1706,7 @@ SECTIONS { .text.shop : {
   .text._ZN104_$LT$core..iter..adapters..cloned..Cloned$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN104_$LT$core..iter..adapters..copied..Copied$LT$I$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$8try_fold17h*
   .text._ZN106_$LT$core..iter..adapters..GenericShunt$LT$I$C$R$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN106_$LT$core..iter..adapters..chain..Chain$LT$A$C$B$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4fold17h*
   .text._ZN10serde_core2de5impls74_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$$RF$$u5b$u8$u5d$$GT$11deserialize17h*
   .text._ZN10serde_core2de5impls79_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..string..String$GT$11deserialize17h*
   .text._ZN10serde_core2de5impls80_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$$u5b$T$u3b$$u20$2$u5d$$GT$11deserialize17h*
@@ -1673,6 +1720,7 @@ SECTIONS { .text.shop : {
   .text._ZN121_$LT$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$u20$as$u20$core..iter..traits..collect..Extend$LT$$LP$K$C$V$RP$$GT$$GT$6extend17h*
   .text._ZN125_$LT$$RF$mut$u20$core..array..drain..Drain$LT$T$C$_$C$F$GT$$u20$as$u20$core..ops..function..FnMut$LT$$LP$usize$C$$RP$$GT$$GT$8call_mut17h*
   .text._ZN13nestgate_wire6record18decode_record_body17h*
+  .text._ZN15nestgate_policy10rule_index9RuleIndex10get_bucket17h*
   .text._ZN15nestgate_policy4keys114_$LT$impl$u20$core..convert..From$LT$nestgate_policy..keys..VerifyingKey$GT$$u20$for$u20$alloc..string..String$GT$4from17h*
   .text._ZN15nestgate_policy4keys8KeyChain11find_signer17h*
   .text._ZN15nestgate_policy5stage51_$LT$impl$u20$nestgate_policy..classify..Policy$GT$15select_for_shop17h*
@@ -1704,8 +1752,8 @@ SECTIONS { .text.shop : {
   .text._ZN15nestgate_policy7tracker14VersionTracker11poll_action17h*
   .text._ZN15nestgate_policy7tracker14VersionTracker16handle_candidate17h*
   .text._ZN15nestgate_policy7tracker14VersionTracker3new17h*
-  .text._ZN15nestgate_policy8classify12matches_rule17h*
   .text._ZN15nestgate_policy8classify14matches_prefix17h*
+  .text._ZN15nestgate_policy8classify6Policy11index_rules17h*
   .text._ZN15nestgate_policy8classify6Policy12select_class17h*
   .text._ZN15nestgate_policy8classify6Policy18is_service_allowed17h*
   .text._ZN15nestgate_policy8classify6Policy19get_link_preference17h*
@@ -1731,9 +1779,12 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr106drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$nestgate_policy..document..Service$GT$$GT$$GT$17h*
   .text._ZN4core3ptr107drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$nestgate_policy..document..HubEntry$GT$$GT$$GT$17h*
   .text._ZN4core3ptr113drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$nestgate_policy..document..ConnectorEntry$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr127drop_in_place$LT$core..array..iter..IntoIter$LT$alloc..vec..Vec$LT$nestgate_policy..rule_index..BucketKey$GT$$C$2_usize$GT$$GT$17h*
   .text._ZN4core3ptr196drop_in_place$LT$hashbrown..scopeguard..ScopeGuard$LT$hashbrown..raw..RawTableInner$C$hashbrown..raw..RawTableInner..prepare_resize$LT$alloc..alloc..Global$GT$..$u7b$$u7b$closure$u7d$$u7d$$GT$$GT$17h*
   .text._ZN4core3ptr201drop_in_place$LT$core..option..Option$LT$$LP$serde_spanned..spanned..Spanned$LT$alloc..borrow..Cow$LT$str$GT$$GT$$C$serde_spanned..spanned..Spanned$LT$toml..de..parser..devalue..DeValue$GT$$RP$$GT$$GT$17h*
   .text._ZN4core3ptr39drop_in_place$LT$toml..value..Value$GT$17h*
+  .text._ZN4core3ptr78drop_in_place$LT$core..option..Option$LT$nestgate_policy..stage..Stage$GT$$GT$17h*
+  .text._ZN4core3ptr80drop_in_place$LT$$u5b$nestgate_policy..extension..Extensions$u3b$$u20$2$u5d$$GT$17h*
   .text._ZN4core3ptr93drop_in_place$LT$core..option..Option$LT$alloc..vec..Vec$LT$alloc..string..String$GT$$GT$$GT$17h*
   .text._ZN4core3ptr99drop_in_place$LT$unicode_normalization..recompose..Recompositions$LT$core..str..iter..Chars$GT$$GT$17h*
   .text._ZN4core3str21_$LT$impl$u20$str$GT$12trim_matches17h*
@@ -1741,13 +1792,16 @@ SECTIONS { .text.shop : {
   .text._ZN4core4iter8adapters11try_process17h*
   .text._ZN4core5array40_$LT$impl$u20$$u5b$T$u3b$$u20$N$u5d$$GT$7try_map17h*
   .text._ZN4toml2de8from_str17h*
+  .text._ZN52_$LT$Q$u20$as$u20$hashbrown..Equivalent$LT$K$GT$$GT$10equivalent17h*
   .text._ZN53_$LT$T$u20$as$u20$core..slice..cmp..SliceContains$GT$14slice_contains17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$10retain_mut17h*
+  .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$14extend_trusted17h*
   .text._ZN5alloc3vec16Vec$LT$T$C$A$GT$16extend_desugared17h*
   .text._ZN5alloc4sync12Arc$LT$T$GT$19allocate_for_layout17h*
   .text._ZN5alloc4sync16Arc$LT$T$C$A$GT$9drop_slow17h*
   .text._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$10deallocate17h*
+  .text._ZN61_$LT$$u5b$V$u5d$$u20$as$u20$alloc..slice..Concat$LT$T$GT$$GT$6concat17h*
   .text._ZN63_$LT$A$u20$as$u20$core..slice..cmp..SlicePartialEq$LT$B$GT$$GT$17equal_same_length17h*
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN6base646encode19encode_with_padding17h*
@@ -1776,16 +1830,18 @@ SECTIONS { .text.shop : {
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_option17h*
   .text._ZN97_$LT$toml..de..deserializer..value..ValueDeserializer$u20$as$u20$serde_core..de..Deserializer$GT$18deserialize_struct17h*
   .text._ZN99_$LT$serde_core..de..value..CowStrDeserializer$LT$E$GT$$u20$as$u20$serde_core..de..Deserializer$GT$15deserialize_any17h*
+  .text._ZN9hashbrown11rustc_entry62_$LT$impl$u20$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$GT$11rustc_entry17h*
   .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6insert17h*
   .text._ZN9hashbrown3raw13RawTableInner13drop_elements17h*
   .text._ZN9hashbrown3raw13RawTableInner16drop_inner_table17h*
   .text._ZN9hashbrown3raw13RawTableInner17new_uninitialized17h*
   .text._ZN9hashbrown3raw21RawIterRange$LT$T$GT$9fold_impl17h*
+  .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14insert_no_grow17h*
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.nestgate_proxy.*(
   .text._RNvMNtCsgEmfK2I1SDS_4core4timeNtB2_8Duration13from_secs_f64*
-  .text._RNvXs6_NtNtCsjrHSEGnQ3l9_3std2io5implsRShNtB7_4Read13read_vectored
+  .text._RNvXs6_NtNtCsjrHSEGnQ3l9_3std2io5implsRShNtB7_4Read13read_vectored*
   .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN10serde_core2de5impls82_$LT$impl$u20$serde_core..de..Deserialize$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$11deserialize17h*
   .text._ZN10serde_core2de9SeqAccess12next_element17h*
@@ -1819,7 +1875,6 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy10redundancy18encode_chunk_frame17h*
   .text._ZN14nestgate_proxy10redundancy5Frame6encode17h*
   .text._ZN14nestgate_proxy10redundancy8Original8take_due17h*
-  .text._ZN14nestgate_proxy10redundancy9CopyQueue14remove_expired17h*
   .text._ZN14nestgate_proxy10redundancy9CopyQueue15record_datagram17h*
   .text._ZN14nestgate_proxy10redundancy9CopyQueue4push17h*
   .text._ZN14nestgate_proxy13retransmitter18ChunkRetransmitter9poll_copy17h*
@@ -1831,6 +1886,7 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy4flow5table10coalescing56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$10is_one_way17h*
   .text._ZN14nestgate_proxy4flow5table10coalescing56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$16release_deferred17h*
   .text._ZN14nestgate_proxy4flow5table11round_robin56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$18find_sendable_flow17h*
+  .text._ZN14nestgate_proxy4flow5table11round_robin56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$19may_need_read_ahead17h*
   .text._ZN14nestgate_proxy4flow5table4send56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$13finish_stream17h*
   .text._ZN14nestgate_proxy4flow5table4send56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$17write_stream_from17h*
   .text._ZN14nestgate_proxy4flow5table4send56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$22is_finish_acknowledged17h*
@@ -1838,14 +1894,16 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$12apply_window17h*
   .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$19get_window_capacity17h*
   .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$19poll_write_capacity17h*
+  .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$21request_socket_buffer17h*
   .text._ZN14nestgate_proxy4flow5table6window56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$22get_socket_buffer_size17h*
   .text._ZN14nestgate_proxy4flow5table7control56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$12send_control17h*
-  .text._ZN14nestgate_proxy4flow5table7control56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$17announce_delivery17h*
+  .text._ZN14nestgate_proxy4flow5table7control56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$15encode_delivery17h*
   .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$11peek_stream17h*
   .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$14consume_stream17h*
   .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$14receive_chunks17h*
   .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$15release_packets17h*
   .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$16confirm_delivery17h*
+  .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$18has_readable_bytes17h*
   .text._ZN14nestgate_proxy4flow5table7receive56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$9add_chunk17h*
   .text._ZN14nestgate_proxy4flow5table8datagram56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$19set_datagram_handle17h*
   .text._ZN14nestgate_proxy4flow5table8datagram56_$LT$impl$u20$nestgate_proxy..flow..table..FlowTable$GT$20update_datagram_flow17h*
@@ -1873,6 +1931,8 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy4quic10connection14QuicConnection14handle_timeout17h*
   .text._ZN14nestgate_proxy4quic10connection6config20make_endpoint_config6CONFIG28_$u7b$$u7b$closure$u7d$$u7d$28_$u7b$$u7b$closure$u7d$$u7d$17h*
   .text._ZN14nestgate_proxy4quic10connection6config21make_transport_config17h*
+  .text._ZN14nestgate_proxy4quic11packet_pool11take_buffer17h*
+  .text._ZN14nestgate_proxy4quic11packet_pool12split_packet17h*
   .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet10get_usable17h*
   .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet11resume_path17h*
   .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet12has_subflows17h*
@@ -1881,7 +1941,7 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet17has_overdue_chunk17h*
   .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet21get_sealed_packet_mut17h*
   .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet7get_rtt17h*
-  .text._ZN14nestgate_proxy4quic11subflow_set10SubflowSet9iter_slot17h*
+  .text._ZN14nestgate_proxy4quic16segmented_packet15SegmentedPacket16prefetch_segment17h*
   .text._ZN14nestgate_proxy4quic16segmented_packet15SegmentedPacket3new17h*
   .text._ZN14nestgate_proxy4quic18handshake_repeater17HandshakeRepeater11poll_packet17h*
   .text._ZN14nestgate_proxy4quic18handshake_repeater17HandshakeRepeater15record_datagram17h*
@@ -1894,17 +1954,17 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy4quic7subflow7Subflow11send_direct17h*
   .text._ZN14nestgate_proxy4quic7subflow7Subflow11send_report17h*
   .text._ZN14nestgate_proxy4quic7subflow7Subflow13send_datagram17h*
-  .text._ZN14nestgate_proxy4quic7subflow7Subflow20needs_loss_detection17h*
-  .text._ZN14nestgate_proxy4quic7subflow7Subflow3new17h*
+  .text._ZN14nestgate_proxy4quic7subflow7Subflow18needs_quic_packets17h*
+  .text._ZN14nestgate_proxy4quic7subflow7Subflow19open_direct_channel17h*
+  .text._ZN14nestgate_proxy4quic8recovery10ProbeTimer7restart17h*
   .text._ZN14nestgate_proxy4quic8recovery10ProbeTimer8back_off17h*
   .text._ZN14nestgate_proxy4quic8recovery15ReceivedPackets15count_lost_gaps17h*
   .text._ZN14nestgate_proxy6routed11RoutedQueue16find_sparse_flow17h*
+  .text._ZN14nestgate_proxy6routed7offload17complete_checksum17h*
+  .text._ZN14nestgate_proxy7session12queue_budget50_$LT$impl$u20$nestgate_proxy..session..Session$GT$19has_elastic_packets17h*
   .text._ZN14nestgate_proxy7session12queue_budget50_$LT$impl$u20$nestgate_proxy..session..Session$GT$22release_spare_capacity17h*
-  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$10send_probe17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$11set_standby17h*
-  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$12handle_probe17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$16handle_suspicion17h*
-  .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$17queue_hub_message17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$19get_end_to_end_loss17h*
   .text._ZN14nestgate_proxy7session4hubs50_$LT$impl$u20$nestgate_proxy..session..Session$GT$23is_confirmation_overdue17h*
   .text._ZN14nestgate_proxy7session4send26release_spare_send_buffers17h*
@@ -1930,12 +1990,12 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy7session7receive50_$LT$impl$u20$nestgate_proxy..session..Session$GT$22receive_priority_chunk17h*
   .text._ZN14nestgate_proxy7session7signals50_$LT$impl$u20$nestgate_proxy..session..Session$GT$13handle_signal17h*
   .text._ZN14nestgate_proxy7session7signals50_$LT$impl$u20$nestgate_proxy..session..Session$GT$19has_elastic_backlog17h*
-  .text._ZN14nestgate_proxy7session8activity50_$LT$impl$u20$nestgate_proxy..session..Session$GT$21has_unconfirmed_bytes17h*
+  .text._ZN14nestgate_proxy7session8prefetch50_$LT$impl$u20$nestgate_proxy..session..Session$GT$19prefetch_turn_state17h*
   .text._ZN14nestgate_proxy7session9age_bound50_$LT$impl$u20$nestgate_proxy..session..Session$GT$20get_age_bound_source17h*
   .text._ZN14nestgate_proxy7session9datagrams50_$LT$impl$u20$nestgate_proxy..session..Session$GT$13send_datagram17h*
   .text._ZN14nestgate_proxy7session9datagrams50_$LT$impl$u20$nestgate_proxy..session..Session$GT$15handle_datagram17h*
   .text._ZN14nestgate_proxy7session9datagrams50_$LT$impl$u20$nestgate_proxy..session..Session$GT$16receive_datagram17h*
-  .text._ZN14nestgate_proxy7session9datagrams50_$LT$impl$u20$nestgate_proxy..session..Session$GT$20handle_direct_packet17h*
+  .text._ZN14nestgate_proxy7session9datagrams50_$LT$impl$u20$nestgate_proxy..session..Session$GT$21receive_direct_packet17h*
   .text._ZN14nestgate_proxy7session9datagrams50_$LT$impl$u20$nestgate_proxy..session..Session$GT$23release_early_datagrams17h*
   .text._ZN14nestgate_proxy8datagram14DatagramSender13expire_queued17h*
   .text._ZN14nestgate_proxy8datagram14DatagramSender9pop_frame17h*
@@ -1947,6 +2007,7 @@ SECTIONS { .text.shop : {
   .text._ZN14nestgate_proxy8datagram8receiver10ReceiptLog13take_receipts17h*
   .text._ZN14nestgate_proxy8datagram8receiver10ReceiptLog6record17h*
   .text._ZN14nestgate_proxy9scheduler11fill_packet17h*
+  .text._ZN14nestgate_proxy9scheduler12chunk_writer11ChunkWriter10for_stream17h*
   .text._ZN14nestgate_proxy9scheduler12chunk_writer11ChunkWriter12for_datagram17h*
   .text._ZN14nestgate_proxy9scheduler12chunk_writer11ChunkWriter6finish17h*
   .text._ZN14nestgate_proxy9scheduler12chunk_writer11ChunkWriter9add_chunk17h*
@@ -1958,12 +2019,13 @@ SECTIONS { .text.shop : {
   .text._ZN44_$LT$$RF$T$u20$as$u20$core..fmt..Display$GT$3fmt17h*
   .text._ZN4core3ops8function6FnOnce9call_once17h*
   .text._ZN4core3ptr106drop_in_place$LT$alloc..collections..vec_deque..VecDeque$LT$nestgate_proxy..datagram..queue..Entry$GT$$GT$17h*
-  .text._ZN4core3ptr112drop_in_place$LT$core..option..Option$LT$alloc..boxed..Box$LT$nestgate_proxy..quic..subflow..Subflow$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr52drop_in_place$LT$nestgate_proxy..message..Report$GT$17h*
   .text._ZN4core3ptr56drop_in_place$LT$nestgate_proxy..event..SessionEvent$GT$17h*
   .text._ZN4core3ptr57drop_in_place$LT$nestgate_proxy..flow..stream..Stream$GT$17h*
   .text._ZN4core3ptr62drop_in_place$LT$nestgate_proxy..flow..budget..Reservation$GT$17h*
   .text._ZN4core3ptr65drop_in_place$LT$nestgate_proxy..quic..segment..PartialPacket$GT$17h*
   .text._ZN4core3ptr67drop_in_place$LT$nestgate_proxy..flow..reassembler..Reassembler$GT$17h*
+  .text._ZN4core3ptr91drop_in_place$LT$$u5b$alloc..vec..Vec$LT$bytes..bytes_mut..BytesMut$GT$$u3b$$u20$6$u5d$$GT$17h*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$3get17h*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$5range17h*
   .text._ZN5alloc11collections5btree3map25BTreeMap$LT$K$C$V$C$A$GT$6insert17h*
@@ -1989,6 +2051,7 @@ SECTIONS { .text.shop : {
   .text._ZN76_$LT$nestgate_proxy..event..SessionEvent$u20$as$u20$core..cmp..PartialEq$GT$2eq17h*
   .text._ZN8chacha203rng91_$LT$impl$u20$rand_core..block..Generator$u20$for$u20$chacha20..ChaChaCore$LT$R$C$V$GT$$GT$8generate17h*
   .text._ZN8chacha208backends4avx29rng_inner17h*
+  .text._ZN8smallvec17SmallVec$LT$A$GT$8try_grow17h*
   .text._ZN91_$LT$nestgate_proxy..quic..tls..PinnedKey$u20$as$u20$rustls..verify..ClientCertVerifier$GT$22verify_tls13_signature17h*
   .text._ZN91_$LT$nestgate_proxy..quic..tls..PinnedKey$u20$as$u20$rustls..verify..ClientCertVerifier$GT$24supported_verify_schemes17h*
   .text._ZN91_$LT$nestgate_proxy..quic..tls..PinnedKey$u20$as$u20$rustls..verify..ServerCertVerifier$GT$18verify_server_cert17h*
@@ -1999,6 +2062,7 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN5alloc7raw_vec19RawVec$LT$T$C$A$GT$8grow_one17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$11finish_grow17h*
   .text.unlikely._ZN5alloc7raw_vec20RawVecInner$LT$A$GT$7reserve21do_reserve_and_handle17h*
+  .text.unlikely._ZN8smallvec17SmallVec$LT$A$GT$21reserve_one_unchecked17h*
   .text.unlikely._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$14reserve_rehash17h*
 )
 *.nestgate_runtime.*(
@@ -2024,7 +2088,6 @@ SECTIONS { .text.shop : {
   .text._ZN106_$LT$core..iter..adapters..chain..Chain$LT$A$C$B$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$9size_hint17h*
   .text._ZN108_$LT$alloc..collections..btree..map..Iter$LT$K$C$V$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN108_$LT$core..iter..adapters..filter..Filter$LT$I$C$P$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
-  .text._ZN10etherparse3net11ipv4_header10Ipv4Header26write_ipv4_header_internal17h*
   .text._ZN10serde_core3ser12SerializeMap15serialize_entry17h*
   .text._ZN10serde_core3ser5impls75_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$std..path..PathBuf$GT$9serialize17h*
   .text._ZN10serde_core3ser5impls81_$LT$impl$u20$serde_core..ser..Serialize$u20$for$u20$alloc..vec..Vec$LT$T$GT$$GT$9serialize17h*
@@ -2057,9 +2120,12 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime12reverse_path17ReversePathFilter20loosen_device_filter17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets11count_drops17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets11record_poll17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets12prepare_wait17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets16check_interfaces17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets5flush17h*
   .text._ZN16nestgate_runtime13tunnel_socket13TunnelSockets9has_input17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13receive_queue12ReceiveQueue12read_sockets17h*
+  .text._ZN16nestgate_runtime13tunnel_socket13receive_queue8Delivery3new17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection12queue_packet17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection12update_meter17h*
   .text._ZN16nestgate_runtime13tunnel_socket3tls10connection10Connection3new17h*
@@ -2076,9 +2142,6 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime14stored_uplinks15list_interfaces17h*
   .text._ZN16nestgate_runtime14stored_uplinks20load_uplink_settings17h*
   .text._ZN16nestgate_runtime15service_manager22notify_service_manager17h*
-  .text._ZN16nestgate_runtime4edge10tcp_packet11parse_tuple17h*
-  .text._ZN16nestgate_runtime4edge10tcp_packet9TcpPacket5parse17h*
-  .text._ZN16nestgate_runtime4edge10udp_packet16build_udp_packet17h*
   .text._ZN16nestgate_runtime4edge11EdgeSockets13open_forwards17h*
   .text._ZN16nestgate_runtime4edge11EdgeSockets13open_listener17h*
   .text._ZN16nestgate_runtime4edge11EdgeSockets16open_proxy_ports17h*
@@ -2089,7 +2152,6 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime4edge11source_port20read_ephemeral_ports17h*
   .text._ZN16nestgate_runtime4edge13SocketOptions15create_listener17h*
   .text._ZN16nestgate_runtime4edge14route_failover13RouteFailover14remove_expired17h*
-  .text._ZN16nestgate_runtime4edge15first_fragments14FirstFragments13record_packet17h*
   .text._ZN16nestgate_runtime4edge3raw10RawSockets13report_packet17h*
   .text._ZN16nestgate_runtime4edge3raw10RawSockets15report_datagram17h*
   .text._ZN16nestgate_runtime4edge3raw10RawSockets4open17h*
@@ -2097,30 +2159,33 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime4edge3raw15open_raw_socket17h*
   .text._ZN16nestgate_runtime4edge3raw15open_udp_socket17h*
   .text._ZN16nestgate_runtime4edge3raw20build_quoted_headers17h*
-  .text._ZN16nestgate_runtime4edge3syn8SynTable14prepare_answer17h*
-  .text._ZN16nestgate_runtime4edge3syn8SynTable18complete_handshake17h*
-  .text._ZN16nestgate_runtime4edge3syn8SynTable7release17h*
-  .text._ZN16nestgate_runtime4edge3tcp8TcpProxy10is_proxied17h*
+  .text._ZN16nestgate_runtime4edge3tcp8TcpProxy10close_flow17h*
   .text._ZN16nestgate_runtime4edge3tcp8TcpProxy11answer_syns17h*
   .text._ZN16nestgate_runtime4edge3tcp8TcpProxy12poll_timeout17h*
   .text._ZN16nestgate_runtime4edge3tun15read_drop_count17h*
+  .text._ZN16nestgate_runtime4edge3tun6filter9TcpFilter10build_pair17h*
+  .text._ZN16nestgate_runtime4edge3tun6filter9TcpFilter11build_terms17h*
+  .text._ZN16nestgate_runtime4edge3tun6filter9TcpFilter13build_program17h*
+  .text._ZN16nestgate_runtime4edge3tun9TunDevice10set_policy17h*
   .text._ZN16nestgate_runtime4edge3tun9TunDevice11read_packet17h*
+  .text._ZN16nestgate_runtime4edge3tun9TunDevice12flush_writes17h*
   .text._ZN16nestgate_runtime4edge3tun9TunDevice14restore_device17h*
   .text._ZN16nestgate_runtime4edge3tun9TunDevice15count_new_drops17h*
   .text._ZN16nestgate_runtime4edge3tun9TunDevice15start_iteration17h*
   .text._ZN16nestgate_runtime4edge3tun9TunDevice4open17h*
   .text._ZN16nestgate_runtime4edge6stream14receive_buffer11lock_buffer17h*
+  .text._ZN16nestgate_runtime4edge6stream14receive_buffer13ReceiveBuffer11record_read17h*
   .text._ZN16nestgate_runtime4edge6stream14receive_buffer13ReceiveBuffer16compact_segments17h*
   .text._ZN16nestgate_runtime4edge6stream14receive_buffer13ReceiveBuffer6resize17h*
   .text._ZN16nestgate_runtime4edge6stream14receive_buffer13unlock_buffer17h*
   .text._ZN16nestgate_runtime4edge6stream14receive_buffer17set_buffer_option17h*
   .text._ZN16nestgate_runtime4edge6stream14receive_buffer18limit_window_scale17h*
   .text._ZN16nestgate_runtime4edge6stream23configure_stream_socket17h*
+  .text._ZN16nestgate_runtime4edge6stream6reader9ReadTimer8postpone17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams13schedule_flow17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams15insert_accepted17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams15schedule_stream17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams21resize_receive_buffer17h*
-  .text._ZN16nestgate_runtime4edge6stream7Streams23blocks_port_after_close17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams5close17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams6insert17h*
   .text._ZN16nestgate_runtime4edge6stream7Streams9arm_timer17h*
@@ -2130,30 +2195,26 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime4edge6stream7transit12TransitTable20remove_oldest_closed17h*
   .text._ZN16nestgate_runtime4edge8datagram14write_datagram17h*
   .text._ZN16nestgate_runtime4edge8datagram25configure_datagram_socket17h*
-  .text._ZN16nestgate_runtime4edge8datagram7receive61_$LT$impl$u20$nestgate_runtime..edge..datagram..Datagrams$GT$18queue_for_dispatch17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams11handle_tick17h*
-  .text._ZN16nestgate_runtime4edge8datagram9Datagrams11insert_flow17h*
-  .text._ZN16nestgate_runtime4edge8datagram9Datagrams11report_loss17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams13insert_socket17h*
-  .text._ZN16nestgate_runtime4edge8datagram9Datagrams14order_datagram17h*
-  .text._ZN16nestgate_runtime4edge8datagram9Datagrams14record_arrival17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams19open_named_listener17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams20enable_video_sockets17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams22close_lingering_socket17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams5close17h*
-  .text._ZN16nestgate_runtime4edge8datagram9Datagrams9find_flow17h*
   .text._ZN16nestgate_runtime4edge8datagram9Datagrams9set_ready17h*
   .text._ZN16nestgate_runtime4edge8flow_log7FlowLog18record_closed_flow17h*
   .text._ZN16nestgate_runtime4edge8listener12open_sockets17h*
   .text._ZN16nestgate_runtime4edge8listener8Listener17accept_connection17h*
-  .text._ZN16nestgate_runtime4edge8neighbor9Neighbors11is_resolved17h*
   .text._ZN16nestgate_runtime4edge8neighbor9Neighbors11query_route17h*
   .text._ZN16nestgate_runtime4edge8neighbor9Neighbors12query_kernel17h*
   .text._ZN16nestgate_runtime4edge8neighbor9Neighbors14handle_changes17h*
+  .text._ZN16nestgate_runtime4edge8neighbor9Neighbors16resolve_next_hop17h*
   .text._ZN16nestgate_runtime4edge8neighbor9Neighbors4open17h*
+  .text._ZN16nestgate_runtime5admin12shop_listing12ListingCache3new17h*
   .text._ZN16nestgate_runtime5admin14SnapshotSource16collect_snapshot17h*
   .text._ZN16nestgate_runtime5admin14SnapshotSource16collect_statuses17h*
   .text._ZN16nestgate_runtime5admin15connected_shops14ConnectedShops4open17h*
+  .text._ZN16nestgate_runtime5admin5audit12AuditService4open17h*
   .text._ZN16nestgate_runtime5admin7address10check_peer17h*
   .text._ZN16nestgate_runtime5admin7address14connect_stream17h*
   .text._ZN16nestgate_runtime5admin7address8Fallback3new17h*
@@ -2172,7 +2233,7 @@ SECTIONS { .text.shop : {
   .text._ZN16nestgate_runtime6socket10set_option17h*
   .text._ZN16nestgate_runtime6socket16set_buffer_sizes17h*
   .text._ZN16nestgate_runtime6socket17get_unread_length17h*
-  .text._ZN16nestgate_runtime6socket17is_at_urgent_mark17h*
+  .text._ZN16nestgate_runtime6socket22is_at_out_of_band_mark17h*
   .text._ZN16nestgate_runtime6socket25get_unacknowledged_length17h*
   .text._ZN16nestgate_runtime6socket5batch12ReceiveBatch7receive17h*
   .text._ZN16nestgate_runtime6socket5batch12parse_header17h*
@@ -2326,6 +2387,7 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr134drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$nestgate_runtime..usage..InterfaceCounter$GT$$GT$17h*
   .text._ZN4core3ptr154drop_in_place$LT$alloc..boxed..Box$LT$std..sync..mpmc..counter..Counter$LT$std..sync..mpmc..list..Channel$LT$nestgate_node..status..Status$GT$$GT$$GT$$GT$17h*
   .text._ZN4core3ptr164drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$alloc..collections..btree..set..BTreeSet$LT$$u5b$u8$u3b$$u20$6$u5d$$GT$$GT$$GT$17h*
+  .text._ZN4core3ptr201drop_in_place$LT$core..iter..adapters..rev..Rev$LT$core..iter..adapters..enumerate..Enumerate$LT$core..array..iter..IntoIter$LT$alloc..sync..Arc$LT$socket2..socket..Socket$GT$$C$2_usize$GT$$GT$$GT$$GT$17h*
   .text._ZN4core3ptr223drop_in_place$LT$core..iter..adapters..filter_map..FilterMap$LT$alloc..vec..into_iter..IntoIter$LT$netlink_packet_route..rule..message..RuleMessage$GT$$C$nestgate_runtime..intercept..lan_rule..LanRule..parse_message$GT$$GT$17h*
   .text._ZN4core3ptr42drop_in_place$LT$std..io..error..Error$GT$17h*
   .text._ZN4core3ptr42drop_in_place$LT$std..process..Command$GT$17h*
@@ -2346,6 +2408,7 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr72drop_in_place$LT$nestgate_runtime..intercept..interfaces..Interfaces$GT$17h*
   .text._ZN4core3ptr73drop_in_place$LT$netlink_packet_route..link..attribute..LinkAttribute$GT$17h*
   .text._ZN4core3ptr75drop_in_place$LT$nestgate_runtime..intercept..guard_config..GuardConfig$GT$17h*
+  .text._ZN4core3ptr75drop_in_place$LT$netlink_packet_route..link..link_info..infos..LinkInfo$GT$17h*
   .text._ZN4core3ptr75drop_in_place$LT$netlink_packet_route..route..attribute..RouteAttribute$GT$17h*
   .text._ZN4core3ptr76drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$$RF$str$GT$$GT$17h*
   .text._ZN4core3ptr79drop_in_place$LT$nestgate_runtime..intercept..access..named_sets..NamedSets$GT$17h*
@@ -2357,6 +2420,7 @@ SECTIONS { .text.shop : {
   .text._ZN4core3ptr89drop_in_place$LT$alloc..vec..Vec$LT$netlink_packet_route..link..dpll_pin..DpllPin$GT$$GT$17h*
   .text._ZN4core3ptr94drop_in_place$LT$alloc..collections..btree..set..BTreeSet$LT$alloc..vec..Vec$LT$u8$GT$$GT$$GT$17h*
   .text._ZN4core3ptr94drop_in_place$LT$std..sync..mpsc..Sender$LT$nestgate_runtime..supervisor..Notification$GT$$GT$17h*
+  .text._ZN4core3ptr95drop_in_place$LT$alloc..vec..Vec$LT$netlink_packet_route..link..link_info..tun..InfoTun$GT$$GT$17h*
   .text._ZN4core3ptr96drop_in_place$LT$alloc..collections..btree..map..BTreeMap$LT$alloc..string..String$C$u64$GT$$GT$17h*
   .text._ZN4core3ptr97drop_in_place$LT$alloc..vec..Vec$LT$netlink_packet_route..link..devlink_port..DevlinkPort$GT$$GT$17h*
   .text._ZN4core3ptr98drop_in_place$LT$alloc..vec..Vec$LT$netlink_packet_route..link..link_info..infos..LinkInfo$GT$$GT$17h*
@@ -2397,7 +2461,6 @@ SECTIONS { .text.shop : {
   .text._ZN67_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN6rustls4conn10connection57_$LT$impl$u20$rustls..conn..ConnectionCommon$LT$T$GT$$GT$14send_plaintext17h*
   .text._ZN71_$LT$core..hash..sip..Hasher$LT$S$GT$$u20$as$u20$core..hash..Hasher$GT$5write17h*
-  .text._ZN71_$LT$core..net..socket_addr..SocketAddr$u20$as$u20$core..hash..Hash$GT$4hash17h*
   .text._ZN75_$LT$nestgate_runtime..usage..UsageRecord$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN78_$LT$nestgate_control..config..GatewayConfig$u20$as$u20$core..clone..Clone$GT$5clone17h*
   .text._ZN79_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$core..fmt..Debug$GT$3fmt17h*
@@ -2407,11 +2470,13 @@ SECTIONS { .text.shop : {
   .text._ZN82_$LT$nestgate_runtime..standard_error..StandardError$u20$as$u20$std..io..Write$GT$5write17h*
   .text._ZN83_$LT$std..sync..poison..mutex..Mutex$LT$T$GT$$u20$as$u20$core..default..Default$GT$7default17h*
   .text._ZN85_$LT$nestgate_runtime..netlink..nftables..TableName$u20$as$u20$core..fmt..Display$GT$3fmt17h*
+  .text._ZN86_$LT$nestgate_runtime..edge..host..Kernel$u20$as$u20$nestgate_node..dispatch..Host$GT$8get_time17h*
   .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$13serialize_key17h*
   .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeMap$GT$3end17h*
   .text._ZN88_$LT$serde_json..ser..Compound$LT$W$C$F$GT$$u20$as$u20$serde_core..ser..SerializeSeq$GT$17serialize_element17h*
   .text._ZN89_$LT$std..sync..mpsc..Iter$LT$T$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
   .text._ZN89_$LT$tracing_core..field..DisplayValue$LT$T$GT$$u20$as$u20$tracing_core..field..Value$GT$6record17h*
+  .text._ZN8chacha203rng91_$LT$impl$u20$rand_core..block..Generator$u20$for$u20$chacha20..ChaChaCore$LT$R$C$V$GT$$GT$8generate17h*
   .text._ZN8chacha208backends4avx29rng_inner17h*
   .text._ZN8tempfile4file13NamedTempFile6new_in17h*
   .text._ZN91_$LT$nestgate_runtime..allocator..Allocator$u20$as$u20$core..alloc..global..GlobalAlloc$GT$12alloc_zeroed17h*
@@ -2425,11 +2490,8 @@ SECTIONS { .text.shop : {
   .text._ZN98_$LT$alloc..vec..Vec$LT$T$GT$$u20$as$u20$alloc..vec..spec_from_iter..SpecFromIter$LT$T$C$I$GT$$GT$9from_iter17h*
   .text._ZN99_$LT$$RF$alloc..collections..btree..set..BTreeSet$LT$T$C$A$GT$$u20$as$u20$core..ops..arith..Sub$GT$3sub17h*
   .text._ZN99_$LT$rustls..conn..ConnectionCommon$LT$T$GT$$u20$as$u20$rustls..conn..connection..PlaintextSink$GT$14write_vectored17h*
-  .text._ZN9hashbrown11rustc_entry62_$LT$impl$u20$hashbrown..map..HashMap$LT$K$C$V$C$S$C$A$GT$$GT$11rustc_entry17h*
-  .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$7get_mut17h*
+  .text._ZN9hashbrown3map28HashMap$LT$K$C$V$C$S$C$A$GT$6insert17h*
   .text._ZN9hashbrown3raw13RawTableInner22fallible_with_capacity17h*
-  .text._ZN9hashbrown3raw21RawTable$LT$T$C$A$GT$4find17h*
-  .text._ZN9rand_core5block17BlockRng$LT$G$GT$9next_word17h*
   .text.unlikely._ZN16nestgate_runtime4edge8neighbor7NextHop13build_message17h*
   .text.unlikely._ZN16nestgate_runtime4edge8neighbor9Neighbors11query_state17h*
   .text.unlikely._ZN16nestgate_runtime9intercept7routing13RoutingTables13set_lan_rules28_$u7b$$u7b$closure$u7d$$u7d$17h*
@@ -2453,8 +2515,6 @@ SECTIONS { .text.shop : {
   .text._ZN15nestgate_tunnel4path4Path11handle_ping17h*
   .text._ZN15nestgate_tunnel4path4Path12send_message17h*
   .text._ZN15nestgate_tunnel4path4Path13poll_transmit17h*
-  .text._ZN15nestgate_tunnel4path4Path13record_packet17h*
-  .text._ZN15nestgate_tunnel4path4Path13record_source17h*
   .text._ZN15nestgate_tunnel4path4Path13set_keepalive17h*
   .text._ZN15nestgate_tunnel4path4Path15handle_feedback17h*
   .text._ZN15nestgate_tunnel4path4Path15push_signalling17h*
@@ -2466,10 +2526,10 @@ SECTIONS { .text.shop : {
   .text._ZN15nestgate_tunnel6cipher9PacketKey3new17h*
   .text._ZN15nestgate_tunnel6cipher9PacketKey4open17h*
   .text._ZN15nestgate_tunnel6cipher9PacketKey4seal17h*
+  .text._ZN15nestgate_tunnel6tunnel6Tunnel11open_packet17h*
   .text._ZN15nestgate_tunnel6tunnel6Tunnel12handle_pause17h*
   .text._ZN15nestgate_tunnel6tunnel6Tunnel12poll_timeout17h*
   .text._ZN15nestgate_tunnel6tunnel6Tunnel13count_packets17h*
-  .text._ZN15nestgate_tunnel6tunnel6Tunnel13follow_source17h*
   .text._ZN15nestgate_tunnel6tunnel6Tunnel13poll_transmit17h*
   .text._ZN15nestgate_tunnel6tunnel6Tunnel14handle_timeout17h*
   .text._ZN15nestgate_tunnel6tunnel6Tunnel14handle_timeout28_$u7b$$u7b$closure$u7d$$u7d$17h*
@@ -2506,13 +2566,12 @@ SECTIONS { .text.shop : {
   .text._ZN13nestgate_wire3key15hash_with_label17h*
   .text._ZN13nestgate_wire3key9SecretKey17derive_public_key17h*
   .text._ZN13nestgate_wire3key9SecretKey18derive_signing_key17h*
-  .text._ZN13nestgate_wire5frame5Frame5parse17h*
+  .text._ZN13nestgate_wire5frame5Frame11split_frame17h*
   .text._ZN13nestgate_wire5frame5Frame6encode17h*
   .text._ZN13nestgate_wire5noise18compute_public_key17h*
   .text._ZN13nestgate_wire5route17compute_age_bound17h*
   .text._ZN13nestgate_wire5route19is_realtime_capable17h*
   .text._ZN13nestgate_wire5route6Routes15get_routed_path17h*
-  .text._ZN13nestgate_wire6packet6Packet5parse17h*
   .text._ZN13nestgate_wire6packet6Packet6encode17h*
   .text._ZN13nestgate_wire9histogram9Histogram11record_many17h*
   .text._ZN4core3str21_$LT$impl$u20$str$GT$12trim_matches17h*
@@ -2585,6 +2644,7 @@ SECTIONS { .text.shop : {
   .text._ZN147_$LT$netlink_packet_route..message..RouteNetlinkMessage$u20$as$u20$netlink_packet_core..traits..ParseableParametrized$LT$$u5b$u8$u5d$$C$u16$GT$$GT$16parse_with_param17h*
   .text._ZN151_$LT$netlink_packet_route..link..header..LinkMessageBuffer$u20$as$u20$core..convert..From$LT$$RF$netlink_packet_route..link..header..LinkHeader$GT$$GT$4from17h*
   .text._ZN151_$LT$netlink_packet_route..rule..header..RuleMessageBuffer$u20$as$u20$core..convert..From$LT$$RF$netlink_packet_route..rule..header..RuleHeader$GT$$GT$4from17h*
+  .text._ZN153_$LT$netlink_packet_route..link..link_info..tun..InfoTun$u20$as$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$GT$5parse17h*
   .text._ZN154_$LT$netlink_packet_route..rule..attribute..RuleAttribute$u20$as$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$GT$5parse17h*
   .text._ZN155_$LT$netlink_packet_route..link..af_spec..inet..AfSpecInet$u20$as$u20$netlink_packet_core..traits..Parseable$LT$netlink_packet_core..nla..NlaBuffer$GT$$GT$5parse17h*
   .text._ZN155_$LT$netlink_packet_route..route..header..RouteMessageBuffer$u20$as$u20$core..convert..From$LT$$RF$netlink_packet_route..route..header..RouteHeader$GT$$GT$4from17h*
@@ -2613,6 +2673,7 @@ SECTIONS { .text.shop : {
   .text._ZN20netlink_packet_route4link7af_spec13inet6_devconf12Inet6DevConf5parse17h*
   .text._ZN20netlink_packet_route4link7af_spec4inet11InetDevConf5parse17h*
   .text._ZN20netlink_packet_route4link7stats647Stats645parse17h*
+  .text._ZN20netlink_packet_route4link9link_info9info_data8InfoData16parse_with_param17h*
   .text._ZN20netlink_packet_route4rule10port_range13RulePortRange5parse17h*
   .text._ZN20netlink_packet_route4rule6header10RuleHeader5parse17h*
   .text._ZN20netlink_packet_route5route10cache_info14RouteCacheInfo5parse17h*
@@ -2633,6 +2694,7 @@ SECTIONS { .text.shop : {
   .text._ZN93_$LT$netlink_packet_route..link..link_info..infos..InfoKind$u20$as$u20$core..clone..Clone$GT$5clone17h*
 )
 *.nix.*(
+  .text._ZN3nix3net3if_12if_nameindex12if_nameindex17h*
   .text._ZN3nix3net3if_14if_indextoname17h*
   .text._ZN3nix3sys5timer5Timer3new17h*
   .text._ZN3nix3sys5timer5Timer3set17h*
@@ -2840,6 +2902,7 @@ SECTIONS { .text.shop : {
   .text.unlikely._ZN6rustix7backend5param4auxv14init_auxv_impl17h*
   .text.unlikely._ZN6rustix7backend5param4auxv18init_from_aux_iter17h*
   .text.unlikely._ZN6rustix7backend5param4auxv19pr_get_auxv_dynamic17h*
+  .text.unlikely._ZN6rustix7backend5param4auxv9init_auxv17h*
 )
 *.rustls.*(
   .text._RNvNtCslNYArtu3iFV_5alloc5boxed14box_new_uninit
@@ -3079,6 +3142,9 @@ SECTIONS { .text.shop : {
 *.simdutf8.*(
   .text._ZN8simdutf814implementation7helpers48memcpy_unaligned_nonoverlapping_inline_opt_lt_6417h*
 )
+*.similar.*(
+  .text._ZN3std6thread5local17LocalKey$LT$T$GT$4with17h*
+)
 *.snow.*(
   .text._ZN133_$LT$snow..params..patterns..HandshakeTokens$u20$as$u20$core..convert..TryFrom$LT$$RF$snow..params..patterns..HandshakeChoice$GT$$GT$8try_from17h*
   .text._ZN4core3str4iter22SplitInternal$LT$P$GT$4next17h*
@@ -3196,6 +3262,7 @@ SECTIONS { .text.shop : {
   .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6commonNtB4_7Command3arg
   .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6commonNtB4_7Command3new
   .text._RNvMs_NtNtNtNtCsjrHSEGnQ3l9_3std3sys7process4unix6commonNtB4_7Command8setup_io
+  .text._RNvMsi_NtNtNtCsjrHSEGnQ3l9_3std3sys2fs4unixNtB5_4File13read_vectored
   .text._RNvMsi_NtNtNtCsjrHSEGnQ3l9_3std3sys2fs4unixNtB5_4File6open_c*
   .text._RNvMsk_NtCsjrHSEGnQ3l9_3std7processNtB5_7Command5spawn
   .text._RNvMsl_NtCsjrHSEGnQ3l9_3std2fsNtB5_11OpenOptions5__open
@@ -3251,7 +3318,6 @@ SECTIONS { .text.shop : {
   .text._RNvXsa_NtCsjrHSEGnQ3l9_3std2fsNtB5_4FileNtNtB7_2io4Read8read_buf
   .text._RNvXsb_NtCsjrHSEGnQ3l9_3std2fsNtB5_4FileNtNtB7_2io5Write5write
   .text._RNvXsc_NtCsjrHSEGnQ3l9_3std2fsNtB5_4FileNtNtB7_2io4Seek4seek
-  .text._RNvXsd_NtCsjrHSEGnQ3l9_3std2fsINtNtCslNYArtu3iFV_5alloc4sync3ArcNtB5_4FileENtNtB7_2io4Read13read_vectored
   .text._RNvXse_NtCsjrHSEGnQ3l9_3std2fsINtNtCslNYArtu3iFV_5alloc4sync3ArcNtB5_4FileENtNtB7_2io5Write5write
   .text._RNvXsi_NtCsjrHSEGnQ3l9_3std4pathNtB5_10ComponentsNtNtNtNtCsgEmfK2I1SDS_4core4iter6traits8iterator8Iterator4next
   .text._RNvXsj_NtCsjrHSEGnQ3l9_3std4pathNtB5_10ComponentsNtNtNtNtCsgEmfK2I1SDS_4core4iter6traits12double_ended19DoubleEndedIterator9next_back
@@ -3277,6 +3343,7 @@ SECTIONS { .text.shop : {
 *.toml.*(
   .text._RNvXsZ_NtCslNYArtu3iFV_5alloc6stringNtB5_6StringNtNtCsgEmfK2I1SDS_4core3fmt5Write9write_str*
   .text._ZN116_$LT$alloc..collections..btree..map..IntoIter$LT$K$C$V$C$A$GT$$u20$as$u20$core..iter..traits..iterator..Iterator$GT$4next17h*
+  .text._ZN132_$LT$alloc..vec..Vec$LT$T$C$A$GT$$u20$as$u20$alloc..vec..spec_extend..SpecExtend$LT$$RF$T$C$core..slice..iter..Iter$LT$T$GT$$GT$$GT$11spec_extend17h*
   .text._ZN136_$LT$$LT$toml..value..Value$u20$as$u20$serde_core..de..Deserialize$GT$..deserialize..ValueVisitor$u20$as$u20$serde_core..de..Visitor$GT$9visit_str17h*
   .text._ZN4core3fmt5Write9write_fmt17h*
   .text._ZN4core3ptr112drop_in_place$LT$alloc..vec..Vec$LT$serde_spanned..spanned..Spanned$LT$alloc..borrow..Cow$LT$str$GT$$GT$$GT$$GT$17h*

@@ -1,27 +1,24 @@
 //! Counts the pauses that delay calls (`journal/fleet-tail.md`).
 //!
-//! A call suffers the stalls of its shop and its leg as well as its hub's, and shared hosts pause in
-//! bursts. So a hub's present count is compared with the recent peaks of those, and of another hub.
+//! A call suffers the stalls of its shop and its leg as well as its hub's. So a hub's count is compared
+//! with those, and with that of another hub.
 
 use std::time::Duration;
 
 use nestgate_wire::Timestamp;
 
-/// A hub is worth leaving if it has this many times those peaks together.
+/// A hub is worth leaving if it has this many times those counts together.
 pub(crate) const STALL_RATIO: f32 = 4.0;
 /// A shorter pause leaves a call within its 30 ms.
 const MIN_STALL: Duration = Duration::from_millis(30);
 /// The time constant with which the count decays. It thus settles at five times the stalls per second.
 const DECAY_TIME: Duration = Duration::from_secs(5);
-/// The same for its peak.
-const PEAK_DECAY_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct StallCounter {
     /// The number of stalls, decayed until `stalled_at`.
     count: f32,
     stalled_at: Timestamp,
-    pub(crate) peak: PeakCount,
 }
 
 impl StallCounter {
@@ -33,31 +30,13 @@ impl StallCounter {
 
     pub(crate) fn record_stall(&mut self, now: Timestamp) {
         (self.count, self.stalled_at) = (self.compute_decayed_count(now) + 1.0, now);
-        self.peak.record_count(now, self.count);
     }
 
     pub(crate) fn get_count(&self, now: Timestamp) -> u8 {
         self.compute_decayed_count(now).round() as u8
     }
 
-    fn compute_decayed_count(&self, now: Timestamp) -> f32 {
+    pub(crate) fn compute_decayed_count(&self, now: Timestamp) -> f32 {
         self.count * (-(now - self.stalled_at).div_duration_f32(DECAY_TIME)).exp()
-    }
-}
-
-/// The greatest recent count of a [`StallCounter`].
-#[derive(Clone, Copy, Default)]
-pub(crate) struct PeakCount {
-    count: f32,
-    recorded_at: Timestamp,
-}
-
-impl PeakCount {
-    pub(crate) fn record_count(&mut self, now: Timestamp, count: f32) {
-        *self = Self { count: count.max(self.get_count(now)), recorded_at: now };
-    }
-
-    pub(crate) fn get_count(&self, now: Timestamp) -> f32 {
-        self.count * (-(now - self.recorded_at).div_duration_f32(PEAK_DECAY_TIME)).exp()
     }
 }

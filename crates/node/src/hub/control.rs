@@ -398,7 +398,7 @@ impl Hub {
         let sessions = state.query.connectors.iter().filter(|watched| watched.1);
         let leg_stall_count = (sessions
             .filter_map(|&(id, _)| self.connectors.find_leg(id, shop.key)))
-        .map(|leg| legs[leg].state.delay.stalls.peak.get_count(now))
+        .map(|leg| legs[leg].state.delay.stalls.compute_decayed_count(now))
         .reduce(f32::min);
         let stall_count = (self.stalls.get_count(now))
             .saturating_sub((STALL_RATIO * leg_stall_count.unwrap_or_default()) as u8);

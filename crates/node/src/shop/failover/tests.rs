@@ -352,8 +352,7 @@ fn impaired_hub_is_left_only_for_a_better_one_and_regained_slowly() {
     (0..2).for_each(|hub| fixture.get_answer(hub).stall_count = 12);
     assert_eq!(fixture.run_until_switch(1000, |_, _| false), None);
     fixture.get_answer(1).stall_count = 0;
-    let switch = fixture.run_until_switch(90_000, |_, _| false);
-    assert!(matches!(switch, Some((60_000.., _))), "the other hub must stay quiet: {switch:?}");
+    assert!(fixture.run_until_switch(102, |_, _| false).is_some());
     assert_eq!(fixture.run_until_switch(61_000, |_, _| false), None);
     fixture.get_answer(0).stall_count = 0;
     let switch = fixture.run_until_switch(61_000, |_, _| false);
@@ -407,7 +406,11 @@ fn pausing_hub_is_not_left_by_a_shop_that_pauses_too() {
     }
     fixture.get_answer(0).stall_count = 12;
     fixture.pool.links[1].answered_at = Timestamp::MAX;
-    assert_eq!(fixture.run_until_switch(10_000, |_, _| false), None);
+    for _ in 0..10 {
+        assert_eq!(fixture.run_until_switch(1000, |_, _| false), None);
+        fixture.pool.shop_stalls.record_pause(fixture.now, Duration::from_millis(60));
+    }
+    assert!(fixture.run_until_switch(5000, |_, _| false).is_some(), "its own pauses have ended");
 }
 
 #[test]
