@@ -154,3 +154,7 @@ No payment failed, no flow was reset and no byte was lost. 657 streams ended lat
 
 The hosts withheld 83 to 94 of the 480 cores, and only 3% of the shops had punctual machines. Before the site's loss, half of the shops had 98.8% of their goodput, and a tenth under 41%.
 Afterwards, with a third of the payload on the machines' network, half had under 69%.
+
+### The present code, `90a3f81d`
+
+**Question, written before the run:** with a release build and the whole scenario, which of the targets hold, and how far are the cores from the limit?
