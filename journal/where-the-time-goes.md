@@ -158,3 +158,43 @@ Afterwards, with a third of the payload on the machines' network, half had under
 ### The present code, `90a3f81d`
 
 **Question, written before the run:** with a release build and the whole scenario, which of the targets hold, and how far are the cores from the limit?
+
+`fleet-wide` ran unchanged, on **60 hubs**. Some machines had an older processor, without AVX-512. **The run is void:** the harness was 31 ms late at p99, and the machines of only
+2 shops were on time. Resets and failed payments were 0, and no byte was lost. Every other target is missed.
+
+| | measured | target | limit |
+| --- | --- | --- | --- |
+| payload, Gbit/s | 32.9 | 39.8 | 40.2, the offered load |
+| cores of hubs and connectors | 61.9 (24.9 and 37.1) | 36 | 12, counted as above |
+| hub changes | 4,362, of which 1,840 were returns or moves for load | 2,384 | 1,589, forced by the faults |
+| shops with a stall over 3 s | 342 | 0 | |
+| invariant 2: streams that ended after the drain's 10 s | 3,538 | 0 | |
+| invariant 4: datagrams older than 150 ms | 3, at most 185 ms | 0 | |
+| invariant 5: datagrams not refused in time | 1,799; the three that I read took 2.2 s | 0 | |
+
+| per shop: half, 90%, last | voice at p99, ms | payment at p99, ms | goodput, % | stall of payments and voice, ms |
+| --- | --- | --- | --- | --- |
+| steady | 42, 164, 228 | 38, 268, 2,014 | 99.2, 30, 1.8 | 62, 509, 5,465 |
+| hub crash | 46, 184, 226 | 50, 242, 2,945 | 99.0, 27, 1.4 | 68, 425, 6,979 |
+| policy push | 48, 179, 227 | 48, 214, 15,625 | 99.0, 26, 0.4 | 67, 336, 15,014 |
+| loss of a site | 130, 215, no call | 120, 467, 28,047 | 61, 8.7, 0.1 | 151, 1,024, 29,951 |
+
+All shops had a policy after 4.7 s, and acknowledged the push after 2.4, 2.7 and 3.9 s. The control stream, which passes no gateway, had 47, 242 and 770 ms at p99.
+
+| cores of 480, steady | computing | in the kernel | waiting for a core |
+| --- | --- | --- | --- |
+| hubs | 13.3 | 11.9 | 15.8 |
+| connectors | 19.1 | 16.2 | 17.3 |
+| the lab | 84.8 | 67.8 | 126.5 |
+
+The hosts withheld 60 cores, 152 were idle, and none waited for a disk.
+
+**The last shops were on slower machines.** In 16 of the 19 figures, the last one had its connector on one machine, which paused for 60% of the time and for up to 876 ms. Their connections last for the whole run, and
+cannot leave it. After the site's loss, the machines' network was the limit: the hubs carried 26 to 29 Gbit/s, and its delay over the whole run was 92 ms one way at p99.
+The three late datagrams are not traced. A pause of the receiving generator would explain them, and so would one between the gateway's check and its write.
+
+**What stands in the way:**
+
+- A cell of 70 shops costs a core, or 14.7 millicores a shop, against 9.5 with interrupts for 360 shops on an idle machine. Small cells batch little: a hub received 1.3 packets at a time.
+- The lab takes 2.5 times the gateways' cores, so a host that withholds half of a machine starves all. Fewer shops a machine would help that, and raise the cost a shop.
+- A connector that is short of CPU time does not share it well. That needs the one overload scheme.
