@@ -68,6 +68,25 @@ Three alternating series in steps of 30 shops, on another such guest. Each serie
 
 **Twice the shops is missed:** the medians rose by 13% without loss and by 29% with it, where voice is also 2 to 6 ms later. Both connectors are full at the limit.
 
+## Fewer events, the hub's stages and larger windows, `1bd81988`
+
+Three alternating series on another idle guest, with 20 s of warm-up and 6 s of traffic, and under 0.05 cores of steal. Each had at most three runs. A star here means that the lab dropped 220 to 5,954 packets.
+
+| mix, series | 0.2.1 | `1bd81988` |
+| --- | --- | --- |
+| fleet, 1 | **240**: 100, 12.3, 3.6 + 7.5 + 2.2; 270: 92, 13.4 | **360**: 107, 16.3\*; **390**: 107, 15.0\*, 2.3 + 4.5 + 1.9; 420: 90, 16.8\* |
+| fleet, 2 | **210**: 103, 13.1, 3.5 + 7.9 + 2.5; 240: 98.6, 13.5 | **360**: 110, 16.8\*; **390**: 108, 15.5\*, 2.4 + 4.3 + 1.9; 420: 98.3, 15.1\* |
+| fleet, 3 | **240**: 100, 12.8, 3.2 + 7.2 + 2.4; 270: 92, 13.4 | **360**: 108, 14.1; **390**: 105, 14.9\*; **420**: 106, 14.6\*, 2.2 + 4.1 + 1.9 |
+| 0.1% loss, 1 | **210**: 99.3, 12.9, 3.3 + 8.1 + 2.5; 240: 98, 13.3 | **360**: 100, 17.1\*, 2.5 + 5.1 + 2.0; 390: 95, 15.5\* |
+| 0.1% loss, 2 | **240**: 102, 14.2, 3.3 + 7.7 + 2.2; 270: 93, 14.0 | **360**: 106, 17.3, 2.4 + 5.0 + 2.1; 390: 92, 16.1 |
+| 0.1% loss, 3 | **210**: 101, 13.3, 3.2 + 7.6 + 2.4; 240: 97, 13.5 | **360**: 99.3, 13.3, 2.6 + 4.5 + 1.7; 390: 92, 15.3\* |
+
+The medians rose by 1.6 and 1.7 times, but voice is within 15 ms in only two of the six series. Over 100% means that the backlog of the start was still draining after 20 s, and a window of 6 s can catch a
+good or a bad part of that. An earlier commit, `74710894`, delivered 57 to 72% at 480 shops, with 0.9 cores in the hub and 1.9 in the connectors.
+
+What stands in the way of 480: the hub needs 2.05 millicores and has 2.2, of which half is the kernel's `sendmmsg`; the connectors need 4.1 with no margin; and the overload limits cut too deep and recover slowly.
+Per-worker flat tables for streams are still not built. A build with profile-guided optimization is not tried.
+
 ## Open
 
 - The lab offered 600 shops on 21 cores, but was 5.5 ms late and dropped 10,663 packets. It has 28 in the default layout. A valid run of twice 0.2.1's load is not shown.
